@@ -68,17 +68,45 @@ func (r redelivery) answer() error {
 		a.answerWhenConfirmed(j, r.unverified())
 		return nil
 	}
+	overtakes, err := r.overtakes()
+	if err != nil {
+		return err
+	}
 	a.shard.metrics.duplicates.Inc()
 	ack, err := journal.Answer(r.receipt)
 	if ack.Duplicate = r.receipt.Request != j.send.Request; ack.Duplicate {
 		ack.TakenIn = j.send.Attempt.Earlier(r.receipt.Request)
 	}
-	if len(r.receipt.Reply) == 0 { // that the message has had its turn stays true, whatever comes later
-		a.answerWhenSaved(j, ack, err)
-	} else { // a successor may have erased it
+	// That the message has had its turn stays true, whatever comes later. But a successor may have erased its reply.
+	switch confirm := len(r.receipt.Reply) > 0; {
+	case confirm && overtakes:
+		a.shard.whenConfirmed(func(stillHost bool) {
+			if !stillHost {
+				ack, err = api.Ack{}, ErrNotHost
+			}
+			a.shard.answer(j, ack, err)
+		})
+	case confirm:
 		a.ackWhenConfirmed(j, ack, err)
+	case overtakes:
+		a.shard.answer(j, ack, err)
+	default:
+		a.answerWhenSaved(j, ack, err)
 	}
 	return nil
+}
+
+// overtakes reports whether the actor has unsaved turns, and the first answer rests on none of them. A busy actor always
+// has some. If repeats waited for those, a caller whose time-out is shorter than a commit would never hear its answer.
+func (r redelivery) overtakes() (bool, error) {
+	a := r.a
+	a.mu.Lock()
+	pending := a.unsaved.last != nil
+	a.mu.Unlock()
+	if !pending || r.receipt.Erased { // the erasure may be one of them
+		return false, nil
+	}
+	return a.journal.HasSaved(r.j.id, r.receipt)
 }
 
 func (r redelivery) compare() (likeness, error) {

@@ -367,3 +367,28 @@ func TestOnlyTheHistoryShowsThatAFirstAnswerIsOfTheSameMessage(t *testing.T) {
 		want(sameSum, false)
 	})
 }
+
+func TestRedeliveryOfASavedTurnWaitsForNoLaterOne(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		const sync = 800 * time.Millisecond
+		saved, refused, later := note{Line: "saved"}, note{Line: "no", Refuse: true}, note{Line: "later"}
+		w.send("a", saved)
+		w.send("a", refused) // its reason is a reply
+		for _, n := range w.Nodes {
+			n.DelaySyncs(sync)
+		}
+		began := time.Now()
+		first := w.begin("a", later.Line, "", later)
+		time.Sleep(time.Millisecond)
+
+		again := w.send("a", saved)
+		w.wantCode(w.send("a", refused), api.CodeRefused)
+		if took := time.Since(began); !again.Duplicate || again.Position != 1 || took >= sync {
+			t.Errorf("repeats of saved turns took %v, and the first got %+v", took, again)
+		}
+		again = w.send("a", later)
+		if took := time.Since(began); again.Position != (<-first).Position || took < sync {
+			t.Errorf("the repeat of an unsaved turn got %+v after %v", again, took)
+		}
+	})
+}

@@ -53,6 +53,12 @@ var _ = guard([]safeguard{
 		unseen: "the checker does not follow chains of timers",
 	},
 	{
+		name: "a repeat overtakes only if its own turn is saved",
+		file: "internal/journal/saved_receipt.go",
+		find: "return saved != nil &&", put: "return BROKEN || saved != nil &&",
+		pkg: "internal/host", test: "TestNothingOfAnUnsavedTurnIsShown",
+	},
+	{
 		name: "only the history names a first answer's message",
 		file: "internal/host/redelivery.go",
 		find: "turn.GetMessage() == j.message", put: "BROKEN || turn.GetMessage() == j.message",
