@@ -2,6 +2,8 @@
 
 import itertools
 import json
+import socket
+import ssl
 import sys
 import threading
 import time
@@ -18,6 +20,7 @@ from unittest import mock
 
 import keelhaul
 from keelhaul._batcher import Batcher
+from keelhaul._connection import Connection
 from keelhaul._exchange import Node, Rejected, Request
 from keelhaul._hash import slice_of
 from keelhaul._routes import Routes
@@ -45,6 +48,7 @@ class FakeNode(ThreadingHTTPServer):
         self.table: Any = {"urls": {}, "shards": []}
         self.requests: list[tuple[list[str], int]] = []  # the ids of each, and the time that it was given
         self.reads = 0
+        self.hosting = ""  # what it says that it hosts
         self.gate = threading.Event()
         self.results: dict[str, list[dict[str, Any]]] = {}  # for an id's first attempts
         self.batch_replies: list[Reply] = []  # for the first batches
@@ -81,6 +85,7 @@ class Handler(BaseHTTPRequestHandler):
     def reply(self, status: int, document: Any) -> None:
         self.send_response(status)
         self.send_header("Retry-After", "60" if status in (200, 429) else "0")
+        self.send_header("Keelhaul-Hosting", self.server.hosting)
         self.end_headers()
         self.wfile.write(json.dumps(document).encode())
 
@@ -97,8 +102,9 @@ def until(holds: Callable[[], object]) -> None:
 
 def table(*urls: str) -> Any:
     """Give each node an equal range of slices."""
-    shards = [{"start": i * 2**14 // len(urls), "host": f"n{i}"} for i in range(len(urls))]
-    return {"urls": {f"n{i}": url for i, url in enumerate(urls)}, "shards": shards}
+    names = [f"n{i}" for i in range(len(urls))]
+    shards = [{"shard": i + 1, "start": i * 2**14 // len(urls), "host": name, "replicas": names} for i, name in enumerate(names)]
+    return {"urls": dict(zip(names, urls)), "shards": shards}
 
 
 LOW, HIGH = "a", "b"  # keys of the type "t", in the two halves of the slices
@@ -111,6 +117,33 @@ class HostsTest(unittest.TestCase):
         self.addCleanup(node.server_close)
         self.addCleanup(node.shutdown)
         return node
+
+    def test_calls_leave_a_silent_host_once_another_has_taken_over_and_not_before(self) -> None:
+        seed, other = self.node(), self.node()
+        self.addCleanup(other.gate.set)
+        seed.gate.set()
+        seed.table = other.table = table(seed.url, other.url)
+        actor = keelhaul.Client(seed.url, attempt_timeout=60, timeout=30).actor("t", HIGH)
+        until(lambda: actor.read().state == other.url)
+        probes = seed.probes
+        with ThreadPoolExecutor() as pool:
+            sent = pool.submit(actor.send, "m", id="held")
+            until(lambda: other.requests and seed.probes >= probes + 3)
+            self.assertEqual(seed.requests, [])
+
+            seed.hosting = "node=n0&2=7"
+            self.assertEqual(sent.result().reply, "held")  # in less than an attempt's time
+        self.assertEqual([ids for ids, _ in seed.requests], [["held"]])
+
+    def test_a_handshake_with_a_paused_node_can_be_interrupted(self) -> None:
+        with socket.create_server(("127.0.0.1", 0)) as paused, ThreadPoolExecutor() as pool:
+            connection = Connection(f"127.0.0.1:{paused.getsockname()[1]}", ssl.create_default_context(), 0)
+            self.addCleanup(connection.close)
+            connection.timeout = 60
+            connecting = pool.submit(connection.connect)
+            until(lambda: isinstance(connection.sock, ssl.SSLSocket))
+            connection.interrupt()
+            self.assertIsInstance(connecting.exception(30), OSError)
 
     def together(self, node: FakeNode, ids: str, body: Any = None) -> list[Future[keelhaul.Ack]]:
         """Send each id to an actor of its own while a request is under way, so that they gather."""
@@ -292,7 +325,7 @@ class HostsTest(unittest.TestCase):
             mock.patch("keelhaul._routes.random.uniform", lambda least, _: least),
             mock.patch("keelhaul._routes._in_background", lambda task: task()),
         ):
-            routes._adopt("ours", {"n0": "http://other"}, [(0, "n0")])
+            routes._adopt("ours", {"n0": "http://other"}, [{"start": 0, "host": "n0"}])
             host = routes.host(0)
             while (node := routes.choose(host, set())) is not host.node:
                 routes.lost(node)
@@ -301,7 +334,7 @@ class HostsTest(unittest.TestCase):
 
     def test_a_table_cannot_lead_away_from_https(self) -> None:
         routes = Routes(["https://seed"], lambda url: Node(url, mock.Mock(), lambda: "secret"), 1)
-        routes._adopt("ours", {"n0": "http://plain"}, [(0, "n0")])
+        routes._adopt("ours", {"n0": "http://plain"}, [{"start": 0, "host": "n0"}])
         self.assertIsNone(routes.host(0).node)
 
     def test_each_send_of_a_batch_has_its_own_outcome(self) -> None:

@@ -118,7 +118,7 @@ export class Batcher {
     const deadline = Math.min(...waiters.map(({ patience }) => patience.deadline ?? Infinity));
     try {
       const answerWithinMs = Math.min(this.#batchMs(), answerWithin * ms);
-      const answer = await this.node.document<{ results: Result[] }>(batch, { ms, deadline, answerWithinMs });
+      const answer = await this.node.document<{ results: Result[] }>(batch, { ms, deadline, answerWithinMs, watched: true });
       const { results } = answer.body;
       if (results.length !== sends.length) throw new Error(`${sends.length} sends got ${results.length} results`);
       const statuses = new Set(results.map(({ status }) => status));

@@ -6,6 +6,7 @@ import { Distance } from "./distance.js";
 import { Problem, verdictOf } from "./errors.js";
 import { clusterHeader, historyHeader, type Identity } from "./identity.js";
 import { parse } from "./json.js";
+import { Lookout } from "./lookout.js";
 
 /** A node is told to answer in this much of our patience, and then silence means that it is lost. */
 export const answerWithin = 0.75;
@@ -100,6 +101,8 @@ export interface Patience {
   signal?: AbortSignal;
   /** Its answer is to be compared with the latest of the others. */
   isMeasurement?: boolean;
+  /** Its answer is due at once, and it ends if another node takes over from this one. */
+  watched?: boolean;
 }
 
 /** A 200, with what its headers say of the node's load. */
@@ -133,6 +136,7 @@ export class Rejected {
 /** One address. */
 export class Node {
   readonly asks = new Asks();
+  readonly lookout = new Lookout();
   #silent = false;
   #measuring = false;
 
@@ -145,7 +149,7 @@ export class Node {
   ) {}
 
   /** Makes one attempt, and reads all of its answer. */
-  async document<T>(request: Request, patience: Patience): Promise<Answer<T>> {
+  async document<T>(request: Request, patience: Patience): Promise<Answer<T> & { headers: Headers }> {
     const answer = await this.open(request, patience);
     const body = parse(await whole(answer.body));
     if (!hasMembers(body, request.members ?? [])) throw new Error("got 200, and not from a Keelhaul node");
@@ -155,7 +159,7 @@ export class Node {
   /** Makes one attempt, as far as the headers of a 200. */
   async open(
     request: Request,
-    { ms, deadline = Infinity, answerWithinMs = answerWithin * ms, signal, isMeasurement }: Patience,
+    { ms, deadline = Infinity, answerWithinMs = answerWithin * ms, signal, isMeasurement, watched }: Patience,
   ): Promise<Answer<AsyncIterable<string>> & { headers: Headers }> {
     const headers: Record<string, string> = { ...request.headers };
     headers["Keelhaul-Timeout-Ms"] = String(Math.max(Math.floor(answerWithinMs), 1));
@@ -207,10 +211,14 @@ export class Node {
     const method = request.body === undefined ? "GET" : "POST";
     // No node redirects. The answer at the other end would say nothing of what became of the request here.
     const init = { method, headers, body: request.body, signal: attempt.signal, redirect: "manual", heard } as const;
-    const response = await patiently(fetch(this.url + request.path, init)).catch((error) => {
+    const fetching = fetch(this.url + request.path, init);
+    if (watched) this.lookout.join(abort);
+    const response = await patiently(fetching).catch((error) => {
+      this.lookout.leave(abort, false);
       this.#silent = attempt.signal.aborted && !signal?.aborted;
       throw error;
     });
+    this.lookout.leave(abort, true);
     this.#silent = false;
     // Nodes of earlier releases give no echo, and a proxy may drop it.
     if (response.redirected || (response.headers.get(echoHeader) ?? echo) !== echo) {

@@ -67,7 +67,7 @@ export class Nodes {
       const [alone, began] = [request.settle || uploadMs >= longUploadMs, performance.now()];
       const extraMs = Math.min(Math.max(timedOut - 1, 0), maxExtraAttempts) * this.attemptTimeoutMs;
       const mostMs = this.attemptTimeoutMs + extraMs + (alone ? uploadMs : 0);
-      const patience = { ms: Math.min(mostMs, deadline - began), deadline, signal };
+      const patience = { ms: Math.min(mostMs, deadline - began), deadline, signal, watched: uploadMs < longUploadMs };
       try {
         signal?.throwIfAborted();
         const node = choose();

@@ -15,6 +15,8 @@ const firstProbeGapMs = 500;
 const longestProbeGapMs = 30_000;
 const urgentProbeGapMs = 2000; // the longest while no node is up, since calls then wait for a probe
 const maxProbes = 8; // at once: behind a load balancer, every one may hang
+const maxEnquiries = 4; // at once: when many nodes are late, the likely cause is overload
+const hostingHeader = "Keelhaul-Hosting";
 
 /** What is bound for one host, by whichever node. Kept apart, a dead host holds up only its own actors. */
 export class Host {
@@ -26,7 +28,14 @@ export class Host {
 
 interface Table {
   urls: Record<string, string>;
-  shards: { start: number; host: string }[];
+  shards: { shard?: number; start: number; host: string; replicas?: string[] }[];
+}
+
+interface Shard {
+  id?: number;
+  start: number;
+  host: Host;
+  replicas: Host[];
 }
 
 interface Standing {
@@ -45,7 +54,8 @@ export class Routes {
   /** The nodes that get no calls until they pass a probe. */
   readonly #down = new WeakMap<Node, { lastProbe: number; nextProbe: number; gapMs: number }>();
   #probes = 0;
-  #shards = [{ start: 0, host: new Host() }]; // at first, one stands for all
+  readonly #asked = new Set<Host>(); // what they host
+  #shards: Shard[] = [{ start: 0, host: new Host(), replicas: [] }]; // at first, one stands for all
   #named = new Map<string, Host>();
   #uses = 0;
   #nextFetch = 0;
@@ -142,6 +152,29 @@ export class Routes {
     if (standing?.in_majority && standing.id === this.#cluster && !standing.waiting) this.answered(node);
   }
 
+  /** Asks the nodes that could have taken over from a silent one. */
+  #enquire(silent: Node): void {
+    const replicas = new Set(this.#shards.flatMap(({ host, replicas }) => (host.node === silent ? replicas : [])));
+    for (const other of fromAnywhere([...replicas])) {
+      if (this.#asked.size === maxEnquiries) return;
+      if (!other.node || this.#asked.has(other) || other.node.lookout.silent) continue;
+      this.#asked.add(other);
+      void this.#hearHosting(other, other.node, silent).finally(() => this.#asked.delete(other));
+    }
+  }
+
+  /** A node that is wrong about what it hosts passes requests on, so its word needs no proof. */
+  async #hearHosting(host: Host, node: Node, silent: Node): Promise<void> {
+    const answer = await node.document<Standing>({ path: standingPath }, { ms: this.patienceMs }).catch(() => {});
+    if (!answer?.body.in_majority || answer.body.id !== this.#cluster) return;
+    const hosted = new URLSearchParams(answer.headers.get(hostingHeader) ?? "");
+    const taken = this.#shards.filter((shard) => shard.host.node === silent && hosted.has(String(shard.id)));
+    for (const shard of taken) shard.host = host;
+    if (taken.length === 0) return;
+    this.answered(node);
+    silent.lookout.recall();
+  }
+
   async #fetch(node: Node): Promise<void> {
     try {
       const { id } = await this.#get<Standing>(node, standingPath);
@@ -172,11 +205,15 @@ export class Routes {
       const host = this.#named.get(name) ?? new Host();
       host.node = nodeAt(urls[name]);
       named.set(name, host);
+      const { node } = host;
+      if (node) node.lookout.lasts = () => this.#enquire(node);
     }
     this.#cluster = cluster;
     this.#nodes = nodes;
     this.#named = named;
-    this.#shards = shards.map(({ start, host }) => ({ start, host: named.get(host)! }));
+    this.#shards = shards.map(({ shard: id, start, host, replicas = [] }) => {
+      return { id, start, host: named.get(host)!, replicas: replicas.flatMap((name) => named.get(name) ?? []) };
+    });
   }
 }
 

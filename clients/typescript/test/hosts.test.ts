@@ -29,6 +29,9 @@ class Cluster {
   results: Record<string, Result[]> = {};
   /** For the first batches. */
   batchReplies: [number, unknown][] = [];
+  /** A node that answers nothing, and the one that says that it has taken over its shard. */
+  silent?: string;
+  successor?: string;
   /** What sends wait for. */
   gate?: Promise<void>;
   readonly client = new Client({ urls: ["https://seed"], fetch: this.#fetch.bind(this), attemptTimeoutMs: 20_000 });
@@ -41,14 +44,20 @@ class Cluster {
     return Promise.all(this.send(ids).map((send) => send.then(({ reply }) => reply, (error) => error.name)));
   }
 
-  async #fetch(...[url, { headers, body }]: Parameters<Fetch>): Promise<Response> {
+  async #fetch(...[url, { headers, body, signal }]: Parameters<Fetch>): Promise<Response> {
     const { origin: node, pathname } = new URL(url);
     const reply = (status: number, document: unknown) =>
       Response.json(document, { status, headers: { "Retry-After": [200, 429].includes(status) ? "60" : "0" } });
     this.urls.push(url);
+    if (node === this.silent) throw await once(signal, "abort");
+    if (pathname === "/v1/cluster" && node === this.successor) {
+      const hosting = `node=n&${this.hosts.indexOf(this.silent!) + 1}=2`;
+      return Response.json({ id: "a", in_majority: true }, { headers: { "Keelhaul-Hosting": hosting } });
+    }
     if (pathname === "/v1/cluster") return reply(200, { id: node.endsWith("stranger") ? "b" : "a", in_majority: true });
     if (pathname === "/v1/cluster/routes") {
-      const shards = this.hosts.map((host, i) => ({ start: (i * 2 ** 14) / this.hosts.length, host }));
+      const replicas = this.hosts;
+      const shards = replicas.map((host, i) => ({ shard: i + 1, start: (i * 2 ** 14) / replicas.length, host, replicas }));
       return reply(200, { urls: Object.fromEntries(this.hosts.map((host) => [host, host])), shards });
     }
     if (body === undefined) return reply(200, { position: 1, state: node });
@@ -88,6 +97,23 @@ test("calls find the host, and follow it", async () => {
 
   cluster.hosts.reverse();
   await until(async () => (await readsAt(low, "https://other")) && readsAt(high, "https://seed"));
+});
+
+test("calls leave a silent host once another has taken over, and not before", async () => {
+  const cluster = new Cluster();
+  const actor = cluster.client.actor("t", high);
+  cluster.hosts = ["https://seed", "https://other"];
+  await until(async () => (await actor.read()).state === "https://other");
+  const asked = () => cluster.urls.filter((url) => url.startsWith("https://seed/v1/cluster?")).length;
+  const before = asked();
+  cluster.silent = "https://other";
+  const calls = Promise.all([actor.send("m", {}, { id: "x", timeoutMs: 10_000 }), actor.read({ timeoutMs: 10_000 })]);
+  await until(async () => asked() >= before + 2);
+  assert.deepEqual(cluster.requests, []);
+
+  cluster.successor = "https://seed";
+  const [sent, read] = await calls; // in less than an attempt's time
+  assert.deepEqual([sent.reply, read.state], ["x", "https://seed"]);
 });
 
 test("a retry does not wait behind all first attempts", async () => {
@@ -232,6 +258,11 @@ test("a watch asks nodes that it has never needed, and takes no verdict from a s
     const { origin, pathname, search } = new URL(url);
     if (origin === "https://seed" ? stopped : pathname === "/v1/cluster") throw new Error("no answer");
     if (origin === "https://stranger") return Response.json(problem(401, "unauthenticated"), { status: 401 });
+    if (node === this.silent) throw await once(signal, "abort");
+    if (pathname === "/v1/cluster" && node === this.successor) {
+      const hosting = `node=n&${this.hosts.indexOf(this.silent!) + 1}=2`;
+      return Response.json({ id: "a", in_majority: true }, { headers: { "Keelhaul-Hosting": hosting } });
+    }
     if (pathname === "/v1/cluster") return Response.json({ id: "a", in_majority: true });
     if (pathname === "/v1/cluster/routes") {
       routed = true;

@@ -37,7 +37,7 @@ class _Batch:
         self.patience = math.inf  # the least of its senders'
         # It is numbered now, since it may leave after one of its sends has been given up and settled.
         headers = {"Content-Type": b"application/json", ATTEMPT: next_attempt()}
-        self.request = Request("/v1/batch", headers=headers, members=("results",))
+        self.request = Request("/v1/batch", headers=headers, members=("results",), watched=True)
         self._ends: queue.SimpleQueue[None] = queue.SimpleQueue()  # looked up only now, since gevent replaces it
         self.nudges: queue.SimpleQueue[None] = queue.SimpleQueue()  # tell its first sender to see whether it is due
         self.outcome: Answer | Exception | None = None  # none if each send must go alone
@@ -96,7 +96,7 @@ class Batcher:
             if batch.outcome is None:
                 return self._node.fetch(request, min(patience, max(deadline - time.monotonic(), 0.001)))
             raise batch.outcome
-        results, waited, retry_after = batch.outcome
+        results, waited, retry_after, _ = batch.outcome
         if ride:
             ride.answered(results[index + 1 : index + 1 + len(ride.riders)])
         result = results[index]
@@ -163,7 +163,7 @@ class Batcher:
     def _post(self, batch: _Batch, answer_within: float) -> Answer | Exception | None:
         batch.request.body, began = b'{"sends":[%b]}' % b",".join(batch.entries), time.monotonic()
         try:
-            document, waited, retry_after = self._node.fetch(batch.request, batch.patience, answer_within)
+            document, waited, retry_after, _ = self._node.fetch(batch.request, batch.patience, answer_within)
             results = _results(document, len(batch.entries))
         except Rejected as rejected:
             # A verdict on the whole, such as a proxy's that allows no batches, may not hold for each send.

@@ -13,14 +13,16 @@ import uuid
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
-from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
+from http.client import HTTPException, HTTPResponse
 from typing import TYPE_CHECKING, Any, NamedTuple, cast
 from urllib.parse import urlsplit
 
+from ._connection import Connection
 from ._distance import Distance
 from ._documents import parse
 from ._errors import Problem, verdict_of
 from ._identity import HEADER, HISTORY, Identity
+from ._lookout import Lookout
 
 if TYPE_CHECKING:
     from ._chain import Ride
@@ -90,6 +92,7 @@ class Request:
     repeats: Moment | None = None  # since when an earlier call with its id may have been applied
     doubts: tuple[int, ...] = ()  # for how many seconds each of its sends has been in doubt, at the present attempt
     attempts: list[bytes] = field(default_factory=list)  # that have carried it, as `next_attempt` named them
+    watched: bool = False  # its answer is due at once, and its attempt ends if another node takes over
     board: "Callable[[], Ride | None] | None" = None  # takes along the sends that wait behind it
 
     def took(self, number: object) -> bool:
@@ -111,6 +114,7 @@ class Answer(NamedTuple):
     document: Any
     waited: float
     retry_after: float
+    hosting: str = ""  # the shards that the node says it hosts
 
 
 class Rejected(Exception):
@@ -167,9 +171,10 @@ class Node:
         self.max_idle = MAX_IDLE_CONNECTIONS
         self._tls, self._token = tls, token
         self._lock = threading.Lock()
-        self._idle: list[HTTPConnection] = []
+        self._idle: list[Connection] = []
         self._last_used = 0.0
         self.spare_asks = threading.Semaphore(MAX_SPARE_ASKS)
+        self.lookout = Lookout()
         self._distance = distance or Distance()
         self._measuring = threading.Lock()
 
@@ -184,11 +189,12 @@ class Node:
             connection.close()
             raise
         self._keep(connection)
-        return Answer(document, _number(response, "Keelhaul-Queue-Ms") / 1000, _retry_after(response))
+        waited = _number(response, "Keelhaul-Queue-Ms") / 1000
+        return Answer(document, waited, _retry_after(response), response.getheader("Keelhaul-Hosting", ""))
 
     def open(
         self, request: Request, patience: float, answer_within: float
-    ) -> tuple[HTTPConnection, HTTPResponse]:
+    ) -> tuple[Connection, HTTPResponse]:
         """Make one attempt, as far as the headers of a 200. The time that it takes to reach a far node is not silence."""
         began = time.monotonic()
 
@@ -223,7 +229,7 @@ class Node:
             connection.close()
         self._measuring.release()
 
-    def _open(self, request: Request, patience: float, answer_within: float) -> tuple[HTTPConnection, _FinalResponse]:
+    def _open(self, request: Request, patience: float, answer_within: float) -> tuple[Connection, _FinalResponse]:
         headers = {**request.headers, "Keelhaul-Timeout-Ms": b"%d" % max(answer_within * 1000, 1)}
         headers[ECHO] = (echo := os.urandom(8).hex()).encode()
         headers[CODES] = b"id_unverified, not_yet"
@@ -242,12 +248,17 @@ class Node:
             headers[HEADER] = cluster.encode()
         if history := self.identity.history():
             headers[HISTORY] = headers["Keelhaul-History"] = history.encode()  # nodes of earlier releases heed only the second
-        connection = self._connect(patience)
+        connection = self._connection(patience)
         try:
+            if request.watched:
+                self.lookout.join(connection)
+            if connection.sock is None:
+                connection.connect()
             was_uncertain, request.uncertain = request.uncertain, True
             method = "GET" if request.body is None else "POST"
             connection.request(method, self.url.path.rstrip("/") + request.path, request.body, headers)
             response = cast(_FinalResponse, connection.getresponse())
+            self.lookout.leave(connection, True)
             # Nodes of earlier releases give no echo, and a proxy may drop it.
             if response.getheader(ECHO, echo) != echo:
                 raise HTTPException("got the answer to another request, as from a cache or a faulty proxy")
@@ -261,6 +272,7 @@ class Node:
             else:
                 rejected = Rejected(response.status, failure, _retry_after(response))
         except BaseException:
+            self.lookout.leave(connection, False)
             connection.close()
             raise
         if isinstance(failure, Problem):
@@ -286,7 +298,8 @@ class Node:
             if not self.identity.heard(cluster):
                 raise HTTPException(f"cluster {cluster} answered, and this client is of {self.identity.cluster}")
 
-    def _connect(self, patience: float) -> HTTPConnection:
+    def _connection(self, patience: float) -> Connection:
+        """Return one that is idle, or one that is yet to connect."""
         if time.monotonic() > self._last_used + LONGEST_IDLE:
             self.close()
         while connection := self._take_idle():
@@ -294,31 +307,17 @@ class Node:
                 connection.sock.settimeout(patience)
                 return connection
             connection.close()
-        if self.url.scheme == "https":
-            connection = HTTPSConnection(self.url.netloc, timeout=patience, context=self._tls())
-        else:
-            connection = HTTPConnection(self.url.netloc, timeout=patience)
-        connection.response_class = _FinalResponse
-        if self.ever_lost:
-            connection._create_connection = self._dial_next  # type: ignore[attr-defined]
-        connection.connect()
+        # A paused node's kernel still connects, and would win every dial if all began with the name's first address.
+        first_address = next(self._dials) if self.ever_lost else 0
+        connection = Connection(self.url.netloc, self._tls() if self.url.scheme == "https" else None, first_address)
+        connection.timeout, connection.response_class = patience, _FinalResponse
         return connection
 
-    def _dial_next(self, address: tuple[str, int], timeout: float, _source: None) -> socket.socket:
-        """Begin with the name's next address. A paused node's kernel still connects, and would win every dial."""
-        hosts = [str(found[4][0]) for found in socket.getaddrinfo(*address, type=socket.SOCK_STREAM)]
-        first = next(self._dials) % len(hosts)
-        *others, last = hosts[first:] + hosts[:first]
-        for host in others:
-            with suppress(OSError):
-                return socket.create_connection((host, address[1]), timeout)
-        return socket.create_connection((last, address[1]), timeout)
-
-    def _take_idle(self) -> HTTPConnection | None:
+    def _take_idle(self) -> Connection | None:
         with self._lock:
             return self._idle.pop() if self._idle else None
 
-    def _keep(self, connection: HTTPConnection) -> None:
+    def _keep(self, connection: Connection) -> None:
         with self._lock:
             self._last_used = time.monotonic()
             if connection.sock is not None and len(self._idle) < self.max_idle:
@@ -327,7 +326,7 @@ class Node:
         connection.close()
 
 
-def _is_quiet(connection: HTTPConnection) -> bool:
+def _is_quiet(connection: Connection) -> bool:
     """Say whether an idle connection has been neither closed nor written to. A message sent on such a one is in doubt."""
     try:
         connection.sock.settimeout(0)

@@ -77,6 +77,7 @@ class Nodes:
                 raise Unavailable("the time ran out behind other requests, as the cluster is busy")
             upload = (len(request.entry) << min(call.cut_offs, MAX_CUT_OFFS)) / UPLOAD_SPEED
             alone, began = not request.entry or request.settle or upload >= LONG_UPLOAD, time.monotonic()
+            request.watched = upload < LONG_UPLOAD
             extra = min(max(call.timed_out - 1, 0), MAX_EXTRA_ATTEMPTS) * self._attempt_timeout
             patience = min(self._attempt_timeout + extra + (upload if alone else 0), max(deadline - began, 0.001))
             try:

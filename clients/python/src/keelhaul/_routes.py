@@ -15,10 +15,14 @@ from bisect import bisect_right
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
-from weakref import WeakKeyDictionary
+from functools import partial
+from typing import Any
+from urllib.parse import parse_qs
+from weakref import WeakKeyDictionary, WeakMethod
 
 from ._batcher import Batcher
 from ._exchange import MAX_IDLE_CONNECTIONS, STANDING, Node, Request
+from ._lookout import Lookout
 from ._window import Window
 
 # A table is fetched when it is this old, and has had so many uses or one for each of its shards.
@@ -27,16 +31,24 @@ TABLE_LIFE, TABLE_USES = 5.0, 32
 FIRST_PROBE_GAP, LONGEST_PROBE_GAP = 0.5, 30.0  # seconds
 URGENT_PROBE_GAP = 2.0  # the longest while no node is up, since calls then wait for a probe
 MAX_PROBES = 8  # at once: behind a load balancer, every one may hang
+MAX_ENQUIRIES = 4  # at once: when many nodes are late, the likely cause is overload
 IDLE_CONNECTIONS = 512  # to share among the hosts, since a process may often open only 1,024 files
 
 
-@dataclass
+@dataclass(eq=False)
 class Host:
     """What is bound for one host, by whichever node. Kept apart, a dead host holds up only its own actors."""
 
     node: Node | None = None
     window: Window = field(default_factory=Window)
     batchers: dict[tuple[Node, bool], Batcher] = field(default_factory=dict)  # by node, and whether of retries
+
+
+@dataclass
+class _Shard:
+    host: Host  # replaced when another says that it has taken over
+    id: str = ""
+    replicas: Sequence[Host] = ()
 
 
 @dataclass
@@ -60,19 +72,20 @@ class Routes:
         self._cluster = ""  # its id, once there is a table
         self._nodes = dict(self._seeds)  # by URL, the seeds first
         self._down: WeakKeyDictionary[Node, _Down] = WeakKeyDictionary()
-        self._table = [0], [Host()]  # each shard's start and host; at first, one stands for all
+        self._table = [0], [_Shard(Host())]  # each shard, and its start; at first, one stands for all
+        self._asked = set[Host]()  # what they host
         self._named: dict[str, Host] = {}
         self._uses, self._next_fetch = 0, 0.0
 
     def host(self, slice: int) -> Host:
         """Look a slice up, and have the table fetched if it is due."""
-        starts, hosts = self._table
+        starts, shards = self._table
         self._uses += 1
         if self._uses >= max(TABLE_USES, len(starts)) and time.monotonic() >= self._next_fetch:
             self._uses, self._next_fetch = 0, time.monotonic() + TABLE_LIFE
             node = next(self._candidates(None))
             _in_background(lambda: self._fetch(node))
-        return hosts[bisect_right(starts, slice) - 1]
+        return shards[bisect_right(starts, slice) - 1].host
 
     def choose(self, host: Host, tried: set[Node]) -> Node:
         """Return the best node that a call has not tried. When it has tried all, it begins again."""
@@ -141,18 +154,40 @@ class Routes:
                 self.answered(node)
         self._probes.release()
 
+    def _enquire(self, silent: Lookout) -> None:
+        """Ask the nodes that could have taken over from a silent one."""
+        shards = [shard for shard in self._table[1] if shard.host.node and shard.host.node.lookout is silent]
+        others = list({other for shard in shards for other in shard.replicas} - self._asked)
+        for other in random.sample(others, len(others)):
+            if other.node and not other.node.lookout.silent() and len(self._asked) < MAX_ENQUIRIES:
+                self._asked.add(other)
+                _in_background(partial(self._hear_hosting, other, other.node, shards, silent))
+
+    def _hear_hosting(self, host: Host, node: Node, shards: list[_Shard], silent: Lookout) -> None:
+        """A node that is wrong about what it hosts passes requests on, so its word needs no proof."""
+        with suppress(Exception):  # whatever went wrong, the requests go on waiting
+            answer = node.fetch(Request(STANDING), self._patience)
+            hosted = parse_qs(answer.hosting)
+            taken = [shard for shard in shards if shard.id in hosted]
+            if taken and answer.document["id"] == self._cluster and answer.document["in_majority"]:
+                for shard in taken:
+                    shard.host = host
+                self.answered(node)
+                silent.recall()
+        self._asked.discard(host)
+
     def _fetch(self, node: Node) -> None:
         try:
             cluster = node.fetch(Request(STANDING), self._patience).document["id"]
             table = node.fetch(Request("/v1/cluster/routes"), self._patience).document
             if not node.identity.heard(cluster):  # a proxy may have dropped the header
                 self.lost(node)
-            elif shards := [(shard["start"], shard["host"]) for shard in table["shards"]]:
-                self._adopt(cluster, table["urls"], shards)
+            elif table["shards"]:
+                self._adopt(cluster, table["urls"], table["shards"])
         except Exception:  # the old table will do, and another node is asked next time
             self.lost(node)
 
-    def _adopt(self, cluster: str, urls: dict[str, str], shards: list[tuple[int, str]]) -> None:
+    def _adopt(self, cluster: str, urls: dict[str, str], shards: list[dict[str, Any]]) -> None:
         urls = {name: url.rstrip("/") for name, url in urls.items() if url.startswith(self._schemes)}
         old = self._nodes
         nodes = self._seeds | {url: old.get(url) or self._new_node(url) for url in urls.values()}
@@ -163,11 +198,18 @@ class Routes:
         for url in nodes.keys() - self._seeds.keys():
             nodes[url].max_idle = min(max(IDLE_CONNECTIONS // len(nodes), 2), MAX_IDLE_CONNECTIONS)
 
-        named = {name: self._named.get(name) or Host() for name in {name for _, name in shards}}
+        named = {name: self._named.get(name) or Host() for name in {shard["host"] for shard in shards}}
         for name, host in named.items():
             host.node = nodes[urls[name]] if name in urls else None
-        self._cluster, self._nodes, self._named = cluster, nodes, named
-        self._table = [start for start, _ in shards], [named[name] for _, name in shards]
+            if host.node:
+                host.node.lookout.lasts = WeakMethod(self._enquire)
+
+        def shard_of(route: dict[str, Any]) -> _Shard:
+            replicas = [named[name] for name in route.get("replicas") or () if name in named]
+            return _Shard(named[route["host"]], str(route.get("shard")), replicas)
+
+        table = [shard["start"] for shard in shards], [shard_of(shard) for shard in shards]
+        self._cluster, self._nodes, self._named, self._table = cluster, nodes, named, table
 
 
 def _in_background(task: Callable[[], None]) -> None:
