@@ -184,7 +184,10 @@ export class Node {
     let silenceMs = withDistance();
 
     const attempt = new AbortController();
-    const abort = () => attempt.abort(new (signal?.aborted ? Error : Silence)(`${this.url} stayed silent for too long`));
+    const abort = (): void => {
+      this.lookout.leave(abort, false); // a caller's fetch may not heed its signal
+      attempt.abort(new (signal?.aborted ? Error : Silence)(`${this.url} stayed silent for too long`));
+    };
     let watchdog: ReturnType<typeof setTimeout> | undefined;
     const heard = () => {
       if (watchdog === undefined) return;

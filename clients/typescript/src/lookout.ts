@@ -23,6 +23,7 @@ export class Lookout {
   }
 
   join(end: () => void): void {
+    if (!this.lasts) return; // nobody is known who could take over
     if (this.#waiting.set(end, performance.now()).size > 1) return;
     this.#since = performance.now();
     this.#lookLater();
@@ -48,7 +49,7 @@ export class Lookout {
   #lookLater(): void {
     const leftMs = this.#leftMs();
     const look = () => {
-      this.#lookLater();
+      if (this.#waiting.size > 0) this.#lookLater();
       if (this.silent) this.lasts?.();
     };
     this.#timer = setTimeout(look, leftMs > 0 ? leftMs : Math.max(-leftMs / 4, leastGapMs));

@@ -258,11 +258,6 @@ test("a watch asks nodes that it has never needed, and takes no verdict from a s
     const { origin, pathname, search } = new URL(url);
     if (origin === "https://seed" ? stopped : pathname === "/v1/cluster") throw new Error("no answer");
     if (origin === "https://stranger") return Response.json(problem(401, "unauthenticated"), { status: 401 });
-    if (node === this.silent) throw await once(signal, "abort");
-    if (pathname === "/v1/cluster" && node === this.successor) {
-      const hosting = `node=n&${this.hosts.indexOf(this.silent!) + 1}=2`;
-      return Response.json({ id: "a", in_majority: true }, { headers: { "Keelhaul-Hosting": hosting } });
-    }
     if (pathname === "/v1/cluster") return Response.json({ id: "a", in_majority: true });
     if (pathname === "/v1/cluster/routes") {
       routed = true;
