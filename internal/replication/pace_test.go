@@ -111,7 +111,7 @@ func TestAPressedNodeGathersItsCommitsInLongRounds(t *testing.T) {
 	}
 	inWorld(t, rig.Config{Nodes: 3, Replicas: 3, Tune: tune}, func(t *testing.T, w *world) {
 		l := w.Prefer(w.Nodes[0], rig.Shard)
-		w.syncsTake(8*time.Millisecond, l)
+		w.syncsTake(20*time.Millisecond, l)
 		period := func() float64 { // after two seconds of too few writes to make a node busy
 			var commits sync.WaitGroup
 			defer commits.Wait()

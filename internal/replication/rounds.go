@@ -59,8 +59,11 @@ func roundFor(load float64, commit time.Duration) time.Duration {
 // pressedRoundFor is the longest period that keeps to twice what a commit takes. The load is no guide on
 // such a node: it counts writes against all of the cores, and they may be few, large, or on cores that are stolen.
 func pressedRoundFor(commit time.Duration) time.Duration {
+	if commit >= longestPressedRound { // no sooner, or the tick after each hiccup would lengthen the tail
+		return longestPressedRound
+	}
 	period := shortestRound
-	for period < longestPressedRound && period <= commit {
+	for period < longestRound && period <= commit {
 		period *= 2
 	}
 	return period

@@ -18,7 +18,7 @@ That took 9000176 from two waits of up to 19.3 s to one of 17.8. In 9000379 the 
 We also had a slow leader keep its shard while every quorum needs it. 9000176 then passed its 3 GiB, so that has no verdict, and is left out. Left to try: a move that drops no sound voter while its target has a dead one.
 
 **A cause that we had missed.** In 9000176 the message that waited 17.7 s was committed after 6. Its caller gave each attempt 0.9 s, a commit took 1.3, and a repeat was answered only once all of the actor's turns were saved. The actor was busy, so every attempt timed out.
-A repeat whose receipt is on the disk now waits for no other turn (`TestRedeliveryOfASavedTurnWaitsForNoLaterOne`). With that, 9000176, 9000379 and 9000387 passed, in one course each. 9000387 had passed before it too, in that build.
+A repeat whose receipt is on the disk now waits for no other turn (`TestRedeliveryOfASavedTurnWaitsForNoLaterOne`). With that, 9000176, 9000379 and 9000387 passed, in one course each. 9000387 had passed before it too, in that build. In a later build 9000379 had one wait of 15.005 s.
 
 **What is left** is the log's brake. In 9000089 it holds the slow node's entries for 3 to 11 s at a time, since a checkpoint takes five to eight of its syncs, and the simulator's log is 384 KiB. A floor on the log's size would pass the seed and change no real node, so we did not add one.
 We also let the log gather for a twelfth of a slow sync, and not a thirty-second, to cover a round trip. In two courses of four seeds it shortened some waits, and mended none for certain. It is not kept.
