@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"net/http"
 	"reflect"
 	"strconv"
@@ -27,8 +26,8 @@ type outlines struct {
 	asked  atomic.Uint64 // counts the requests
 	byHost sync.Map      // of *hostOutlines, by URL
 	// gated is the latest of them that also holds for what later releases omit from their replies.
-	gated     atomic.Pointer[members.Program]
-	gatedFrom sync.Map // of [members.Program.GatedFrom], by slice
+	gated  atomic.Pointer[members.Program]
+	guards sync.Map // of replyGuard, by guardKey
 }
 
 // passes reports whether the gated outlines show a reply that only omits fields to be sound.
@@ -86,9 +85,7 @@ func outlineHeader[T any]() http.Header {
 type origin struct {
 	at      arrival
 	writers []members.Outline // nil stands for hosts that have not said, and must be asked
-	isReply bool              // so no host has compared its type with the reader's
-	// oldToken is that of a reply which may be from before the gate recorded its release's replies, or else zero.
-	oldToken ident.Token
+	reply   *Ack              // unless nil, so no host has compared its type with the reader's
 }
 
 // originOf is for an answer that has just come, with these outlines or none.
@@ -115,7 +112,7 @@ func decode[T any](ctx context.Context, c *Client, o origin, from ident.Actor, o
 		var verdict error
 		if writer != nil {
 			verdict = reading.Check(writer)
-		} else if reading.Suspect() || o.isReply && !c.outlines.passes(outline, reading) {
+		} else if reading.Suspect() || o.reply != nil && !c.outlines.passes(outline, reading) {
 			verdict = c.checkByAsking(ctx, o.at, from, outline, reading.Check)
 		}
 		if errors.Is(verdict, members.ErrOtherWriter) {
@@ -124,41 +121,14 @@ func decode[T any](ctx context.Context, c *Client, o origin, from ident.Actor, o
 			break
 		}
 	}
-	if err == nil && o.oldToken != 0 {
-		err = c.checkOmittedEnum(ctx, from.Slice(), o.oldToken, reading)
+	if err == nil && o.reply != nil {
+		err = c.checkOmittedEnum(ctx, o, from, reading.OmittedEnum())
 	}
 	if err != nil {
 		var none T
 		*into = none
 	}
 	return err
-}
-
-// checkOmittedEnum fails if a reply leaves out an enum, and no record says which name its writer had for 0.
-func (c *Client) checkOmittedEnum(ctx context.Context, slice ident.Slice, token ident.Token, reading *members.Reading) error {
-	enum := reading.OmittedEnum()
-	if enum == "" {
-		return nil
-	}
-	known, _ := c.outlines.gatedFrom.Load(slice)
-	from, _ := known.(ident.Token)
-	if from == 0 {
-		var p members.Program
-		path := fmt.Sprint(members.Path, "?slice=", uint32(slice))
-		if err := c.persist(ctx, slice, "asking for the nodes' types", c.fetch(path, nil, &p)); err != nil {
-			return err
-		}
-		from = p.GatedFrom
-		c.outlines.gatedFrom.Store(slice, from)
-	}
-	const doubt = "the node may leave out the field %q when it is 0, and nothing shows which name that had, since %s; " +
-		"Client.Send gives the reply as it is"
-	if from == 0 {
-		return fmt.Errorf(doubt, enum, "the cluster is below version 13, or `keelhaul schema list` has replies that disagree")
-	} else if token < from {
-		return fmt.Errorf(doubt, enum, "the reply is from before cluster version 13")
-	}
-	return nil
 }
 
 // checkByAsking is for a reply, and for the values of a host that gave no outline with them, as it has the reader's own.

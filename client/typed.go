@@ -36,7 +36,6 @@ func Ask[S, R any](ctx context.Context, c *Client, id string, to actor.Key[S], q
 	if err != nil {
 		return reply, err
 	}
-	gated := c.outlines.gated.Load() != nil
 	ack, err := c.Send(ctx, message)
 	if err != nil {
 		return reply, err
@@ -44,10 +43,7 @@ func Ask[S, R any](ctx context.Context, c *Client, id string, to actor.Key[S], q
 		return reply, ErrErased
 	}
 	origin := c.originOf(nil)
-	origin.isReply = true
-	if ack.Duplicate || !gated {
-		origin.oldToken = ack.Token
-	}
+	origin.reply = &ack
 	if err := decode(ctx, c, origin, ident.Actor{Type: message.Type, Key: message.Key}, members.Reply(message.Type, message.Name), ack.Reply, &reply); err != nil {
 		return reply, fmt.Errorf("%w: %w", ErrBadReply, err)
 	}

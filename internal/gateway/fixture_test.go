@@ -113,6 +113,8 @@ func (f *fake) Record(context.Context) (json.RawMessage, error) { return []byte(
 
 func (*fake) Gated() bool { return true }
 
+func (*fake) Disputed() bool { return false }
+
 func (*fake) GatedFrom(context.Context, ident.Slice) (ident.Token, error) { return 1, nil }
 
 func (f *fake) Forget(ctx context.Context, _ api.Forget) (json.RawMessage, error) {

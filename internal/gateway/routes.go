@@ -231,7 +231,7 @@ func outlines(types app.Registry, schemas Schemas) func(*exchange) error {
 	program := sync.OnceValue(func() members.Program { return members.OfProgram(types) })
 	return func(x *exchange) error {
 		p := program()
-		p.Gated = schemas.Gated()
+		p.Gated, p.Disputed = schemas.Gated(), schemas.Disputed()
 		asked := x.r.URL.Query().Get("slice")
 		slice, err := strconv.ParseUint(asked, 10, 16)
 		if asked != "" && (err != nil || slice >= ident.Slices) {
@@ -241,6 +241,7 @@ func outlines(types app.Registry, schemas Schemas) func(*exchange) error {
 		}
 		return respondWith(x, func(ctx context.Context) (members.Program, error) {
 			p.GatedFrom, err = schemas.GatedFrom(ctx, ident.Slice(slice))
+			p.Gated, p.Disputed = p.GatedFrom != 0, p.GatedFrom == 0
 			return p, err
 		})
 	}

@@ -12,8 +12,9 @@ import (
 type Schemas interface {
 	Record(context.Context) (json.RawMessage, error)
 	Forget(context.Context, api.Forget) (json.RawMessage, error)
-	// Gated and GatedFrom are those of [members.Program].
+	// These are as in [members.Program]. GatedFrom is zero if the replies of the slice's host are disputed.
 	Gated() bool
+	Disputed() bool
 	GatedFrom(context.Context, ident.Slice) (ident.Token, error)
 }
 

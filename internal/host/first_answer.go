@@ -34,10 +34,13 @@ func (h *Host) FirstAnswer(ctx context.Context, a ident.Actor, id, message strin
 }
 
 // GatedFrom is the token from which a slice's first answers are of releases whose replies the gate has recorded.
+// It is zero if those disagree with this release's, which may itself have yet to be recorded.
 func (h *Host) GatedFrom(slice ident.Slice) (ident.Token, error) {
 	sh := h.shardOf(slice)
 	if sh == nil {
 		return 0, ErrNotHost
+	} else if h.Disputed != nil && h.Disputed() {
+		return 0, nil
 	}
 	return sh.session.FirstTokenAtVersion13(), nil
 }

@@ -44,7 +44,7 @@ func (s schemas) mayJoin(t *placement.Table) error {
 	return s.life.gate.MayJoin(t.Schemas.Record, t.Swept())
 }
 
-// Record, Forget, Gated and GatedFrom serve the API.
+// Record, Forget, Gated, Disputed and GatedFrom serve the API.
 func (s schemas) Record(ctx context.Context) (json.RawMessage, error) {
 	return documentOf(s.life.gate.Record(ctx))
 }
@@ -60,6 +60,8 @@ func (s schemas) Forget(ctx context.Context, f api.Forget) (json.RawMessage, err
 func (s schemas) Gated() bool {
 	return s.life.router.Speaks(gate.ClientsVersion) && s.life.gate.GuardsReplies()
 }
+
+func (s schemas) Disputed() bool { return s.life.gate.DisputesReplies() }
 
 func (s schemas) GatedFrom(ctx context.Context, slice ident.Slice) (ident.Token, error) {
 	return s.life.router.GatedFrom(ctx, slice)

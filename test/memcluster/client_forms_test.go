@@ -162,7 +162,12 @@ func TestClientDoesNotMisreadAReplyThatChangedBeforeVersion13(t *testing.T) {
 // askMode is the name of the mode in a reply, or empty if the client cannot read that.
 func askMode[N modeNames](t *testing.T, c *memcluster.Cluster, id string) string {
 	t.Helper()
-	got, err := client.Ask(t.Context(), c.Client, id, actor.Key[quay]("a"), bookBerth[int, omittedMode[N]]{})
+	return askModeOf[N](t, c, "a", id)
+}
+
+func askModeOf[N modeNames](t *testing.T, c *memcluster.Cluster, key actor.Key[quay], id string) string {
+	t.Helper()
+	got, err := client.Ask(t.Context(), c.Client, id, key, bookBerth[int, omittedMode[N]]{})
 	if errors.Is(err, client.ErrBadReply) {
 		return ""
 	}
@@ -193,6 +198,7 @@ func TestOmittedEnumIsReadOnlyFromRepliesOfVersion13(t *testing.T) {
 		}
 		deploy()
 		want("1", "")
+		want("first", "draft")
 		raiseVersion(c)
 		want("1", "")
 		want("2", "draft")

@@ -131,7 +131,7 @@ var _ = guard([]safeguard{
 	{
 		name: "gate: an enum that a reply from before version 13 omits is not read",
 		file: "client",
-		find: "} else if token < from {", put: "} else if token < from && !BROKEN {",
+		find: "o.reply.Token < guard.gatedFrom", put: "o.reply.Token < guard.gatedFrom && !BROKEN",
 		pkg: "test/memcluster", test: "TestOmittedEnumIsReadOnlyFromRepliesOfVersion13",
 		unseen: "its clients read no enum",
 	},
@@ -140,6 +140,13 @@ var _ = guard([]safeguard{
 		file: "internal/values/gate",
 		find: "return own.Renumbers(recorded.Form) != nil }", put: "return own.Renumbers(recorded.Form) != nil && !BROKEN }",
 		pkg: "test/memcluster", test: "TestOmittedEnumIsNotReadWhileRecordedRepliesDisagree",
+		unseen: "its clients read no enum",
+	},
+	{
+		name: "gate: a client asks each new host whether its replies are disputed",
+		file: "client",
+		find: "o.reply.Token <= known.token {", put: "o.reply.Token <= known.token || BROKEN && known.token != 0 {",
+		test:   "TestOmittedEnumIsNotReadFromANewHostWhoseRepliesAreDisputed",
 		unseen: "its clients read no enum",
 	},
 })

@@ -16,6 +16,8 @@ type Program struct {
 	// GatedFrom extends that to the past, for the replies that one slice has given under this token or a later one.
 	// Nothing says which release wrote an earlier reply. It is given with Gated, if the request has a "slice".
 	GatedFrom ident.Token `json:"gated_from,omitempty"`
+	// Disputed says that the node's replies, or those of that slice's host, have another 0 in an enum than a recorded form.
+	Disputed bool `json:"disputed,omitempty"`
 }
 
 // State names the outline of an actor type's state.

@@ -86,17 +86,22 @@ func (r Record) knowsForms(release Release) bool {
 	return (len(r.Clients) == 0 || len(r.lackedForms(release)) == 0) && len(r.clientProblems(release)) == 0
 }
 
-// guardsReplies compares recorded forms too. Releases that ran side by side as the version rose were recorded unjudged.
-func (r Record) guardsReplies(release Release) bool {
+// disputesReplies compares recorded forms too. Releases that ran side by side as the version rose were recorded unjudged.
+func (r Record) disputesReplies(release Release) bool {
 	for _, e := range release {
 		for _, own := range e.clients {
 			renumbers := func(recorded ClientForm) bool { return own.Renumbers(recorded.Form) != nil }
-			if own.isReply && (!r.hasForm(own) || slices.ContainsFunc(r.formsAt(own.Place), renumbers)) {
-				return false
+			if own.isReply && slices.ContainsFunc(r.formsAt(own.Place), renumbers) {
+				return true
 			}
 		}
 	}
-	return true
+	return false
+}
+
+func (r Record) guardsReplies(release Release) bool {
+	isReply := func(f ClientForm) bool { return f.isReply }
+	return !slices.ContainsFunc(r.lackedForms(release), isReply) && !r.disputesReplies(release)
 }
 
 func (r Record) clientProblems(release Release) (problems []Problem) {

@@ -237,6 +237,9 @@ func (g *Gate) Suspects() bool { return g.copy().suspects }
 // GuardsReplies reports whether the record has this release's replies, and no form in which what they omit means something else.
 func (g *Gate) GuardsReplies() bool { return g.copy().guardsReplies(g.release) }
 
+// DisputesReplies reports whether the record has such a form, even if it lacks this release's own.
+func (g *Gate) DisputesReplies() bool { return g.copy().disputesReplies(g.release) }
+
 // Survey is [Record.Survey] for this node. No quarantine guards it, so it runs none of the program's methods, and passes every word.
 func (g *Gate) Survey(ctx context.Context, census Census) (Survey, error) {
 	return g.copy().survey(ctx, g.release, census, false)
