@@ -204,6 +204,15 @@ groups:
           description: Compare `keelhaul calls list` with the services' books, and run `keelhaul calls release`.
           runbook_url: https://github.com/keelhaul/keelhaul/blob/main/docs/monitoring.md#keelhaulcallsheld
 
+      - alert: KeelhaulCallsUnsettled
+        expr: sum by (job) (keelhaul_host_shards_unsettled) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: Unnamed calls of mail and timers are parked, since the books of a loss are not settled.
+          description: Their deadlines run on. See `keelhaul doctor` and `keelhaul calls settle --help`.
+          runbook_url: https://github.com/keelhaul/keelhaul/blob/main/docs/monitoring.md#keelhaulcallsunsettled
+
       - alert: KeelhaulServiceHeld
         expr: max by (job, service) (keelhaul_host_service_held) > 0
         for: 30m

@@ -223,6 +223,15 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'keelhaul_host_shards_unsettled{job="ill",instance="n1"}', values: "4x5"}
+      - {series: 'keelhaul_host_shards_unsettled{job="well",instance="n1"}', values: "0x5"}
+    promql_expr_test:
+      - expr: count by (job, alertname) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples: [{labels: '{job="ill",alertname="KeelhaulCallsUnsettled"}', value: 1}]
+
+  - interval: 1m
+    input_series:
       - {series: 'keelhaul_host_service_held{service="payments",job="ill",instance="n1"}', values: "1x40"}
       - {series: 'keelhaul_host_service_held{service="payments",job="well",instance="n1"}', values: "1x20 0x20"}
     promql_expr_test:

@@ -64,6 +64,12 @@ func newMetrics(h *Host) metrics {
 		}
 		return 0
 	})
+	sum("shards_unsettled", "Shards that park unnamed calls until an operator settles the books.", func(sh *shard) int {
+		if sh.session.Hold().Unsettled {
+			return 1
+		}
+		return 0
+	})
 	for name := range h.Services {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "keelhaul_host_service_held", Help: "1 while an operator holds a service's calls, on a node that hosts.",
