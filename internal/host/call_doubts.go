@@ -27,6 +27,19 @@ var callDoubts = map[pb.Doubt]struct{ kind, reason string }{
 const callDoubtAdvice = "compare it, in `keelhaul calls list`, with the service's books; " +
 	"`keelhaul calls answer` it if that is done, and `keelhaul parked retry` it if it is to leave"
 
+// kindOfCallDoubt is empty for mail. Below cluster version 13 every doubt of a call is stored as that of an erasure,
+// and only the reason says which it is. Under that kind, it could not be retried without those of erased actors.
+func kindOfCallDoubt(p *pb.Stuck) string {
+	if p.Doubt == pb.Doubt_ERASED_ANSWER {
+		for _, doubt := range callDoubts {
+			if strings.HasPrefix(p.Record.Reason, doubt.reason) {
+				return doubt.kind
+			}
+		}
+	}
+	return callDoubts[p.Doubt].kind
+}
+
 // doubtsOf is [journal.DoubtsOf] for the present.
 func doubtsOf(sh *shard, actor ident.Actor, timer string, call *pb.Timer) ([]pb.Doubt, error) {
 	now, _ := sh.Time()

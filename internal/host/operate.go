@@ -66,7 +66,7 @@ func showStuck(l journal.List, a ident.Actor, p *pb.Stuck, needsVerdict bool) ap
 	s := api.Stuck{
 		Actor: a.String(), Message: t.Message, From: t.From, Timer: t.Timer, Body: t.Body, Result: t.Result,
 		Reason: t.Reason, Node: t.Node, TimeMs: t.TimeMs, Tries: int(p.Tries), Crash: p.Crash,
-		Doubt: cmp.Or(doubts[p.Doubt].kind, callDoubts[p.Doubt].kind),
+		Doubt: cmp.Or(doubts[p.Doubt].kind, kindOfCallDoubt(p)),
 	}
 	if needsVerdict {
 		s.Doubt, s.Reason = api.NeedsVerdict, verdictLost+s.Reason

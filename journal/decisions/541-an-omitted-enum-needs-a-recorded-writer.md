@@ -1,5 +1,7 @@
 # 541. An omitted enum is read only from a recorded writer
 
+**[Decision 545](545-four-fixes-tried-on-real-nodes.md) has since narrowed this to repeats.**
+
 ## The problem
 
 `reply_changes_before_version_13`: a reply leaves out an enum at 0, a deploy gives 0 another name, and a repeated `Ask` reads its first reply by the new name. [The gate](332-what-clients-omit.md) refuses such a deploy only from version 13, and a receipt does not say which release wrote it.

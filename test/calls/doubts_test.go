@@ -196,6 +196,7 @@ func TestLateCallWaitsForAnOperatorAfterAReleaseAtVersion12(t *testing.T) {
 				s.restartAll(time.Second)
 				time.Sleep(2 * time.Minute)
 				s.wantTaken(900)
+				s.onlyDoubt(api.KeyMayDiffer)
 				s.endOnlyCall("answer", "900")
 
 				s.order("2", order{Cents: 10, ByStranger: true, After: time.Second}) // news does not wait

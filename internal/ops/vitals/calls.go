@@ -48,5 +48,5 @@ func settleAdvice(cluster api.Cluster) string {
 	if cluster.Version < api.UnsettledVersion {
 		advice = "Upgrade every node, and drop --cluster-version. " + advice
 	}
-	return advice + ". Then retry what `keelhaul parked` lists, since its deadlines run on."
+	return advice + ". Then see `keelhaul calls retry --help` for those that are parked: their deadlines run on."
 }

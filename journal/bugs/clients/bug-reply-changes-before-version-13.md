@@ -1,6 +1,6 @@
 # A reply that changes before version 13 is misread
 
-**Who found it.** A [trial on real nodes](../../decisions/359-values-indexes-and-timers-tried-on-real-nodes.md). What this entry leaves has since been fixed: see [decision 541](../../decisions/541-an-omitted-enum-needs-a-recorded-writer.md).
+**Who found it.** A [trial on real nodes](../../decisions/359-values-indexes-and-timers-tried-on-real-nodes.md). What this entry leaves has since been fixed: see [decision 541](../../decisions/541-an-omitted-enum-needs-a-recorded-writer.md), but for [a first answer during such a deploy](../../decisions/545-four-fixes-tried-on-real-nodes.md).
 
 **How it showed.** Three upgraded nodes were held at `--cluster-version 12`, as the manual offers. A deploy put `draft` before `booked` in the omitted enum of a reply, and was admitted.
 A client with the earlier enum then asked under a new id, and read `draft` as `booked`, also once the version had risen. Built on `5002eb52`, the same client failed that read.

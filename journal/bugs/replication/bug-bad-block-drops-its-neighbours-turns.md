@@ -1,6 +1,6 @@
 # One lost turn in a bad block took the whole block back
 
-`bad_block_drops_its_neighbours_turns`. Fixed for other slices. What is left, `lost_turn_takes_its_slice_back`, [is now refused](../../decisions/543-refusing-to-drop-later-turns.md).
+`bad_block_drops_its_neighbours_turns`. Fixed for other slices. What is left, `lost_turn_takes_its_slice_back`, is open, though [such a plan is now refused](../../decisions/543-refusing-to-drop-later-turns.md) without a flag.
 
 **Who found it.** [A check of a proof](../../decisions/356-twelve-proofs-checked.md).
 
