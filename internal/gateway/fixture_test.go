@@ -111,9 +111,7 @@ func (f *fake) Recover(context.Context, api.Recover) (api.Recovery, error) {
 
 func (f *fake) Record(context.Context) (json.RawMessage, error) { return []byte("{}"), nil }
 
-func (*fake) Gated() bool { return true }
-
-func (*fake) Disputed() bool { return false }
+func (*fake) Gated() (gated, disputed bool) { return true, false }
 
 func (*fake) GatedFrom(context.Context, ident.Slice) (ident.Token, error) { return 1, nil }
 

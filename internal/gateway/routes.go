@@ -231,7 +231,7 @@ func outlines(types app.Registry, schemas Schemas) func(*exchange) error {
 	program := sync.OnceValue(func() members.Program { return members.OfProgram(types) })
 	return func(x *exchange) error {
 		p := program()
-		p.Gated, p.Disputed = schemas.Gated(), schemas.Disputed()
+		p.Gated, p.Disputed = schemas.Gated()
 		asked := x.r.URL.Query().Get("slice")
 		slice, err := strconv.ParseUint(asked, 10, 16)
 		if asked != "" && (err != nil || slice >= ident.Slices) {

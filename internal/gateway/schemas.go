@@ -13,8 +13,7 @@ type Schemas interface {
 	Record(context.Context) (json.RawMessage, error)
 	Forget(context.Context, api.Forget) (json.RawMessage, error)
 	// These are as in [members.Program]. GatedFrom is zero if the replies of the slice's host are disputed.
-	Gated() bool
-	Disputed() bool
+	Gated() (gated, disputed bool)
 	GatedFrom(context.Context, ident.Slice) (ident.Token, error)
 }
 

@@ -58,18 +58,11 @@ func newMetrics(h *Host) metrics {
 	sum("old_values_unreadable", "Values of earlier releases that the program cannot read.", func(sh *shard) int { return sh.sweeper.oldValues.Status().Unreadable })
 	sum("old_values_waiting", "Values of earlier releases that the sweep waits for.", func(sh *shard) int { return sh.sweeper.oldValues.Status().Waiting })
 	sum("calls_failing", "Pending calls whose last attempts have failed, up to 1,000 a shard.", func(sh *shard) int { return sh.calls.failing.count() })
-	sum("shards_holding_calls", "Shards whose calls wait for an operator's release.", func(sh *shard) int {
-		if sh.session.Hold().Held {
-			return 1
-		}
-		return 0
-	})
-	sum("shards_unsettled", "Shards that park unnamed calls until an operator settles the books.", func(sh *shard) int {
-		if sh.session.Hold().Unsettled {
-			return 1
-		}
-		return 0
-	})
+	oneIf := map[bool]int{true: 1}
+	sum("shards_holding_calls", "Shards whose calls wait for an operator's release.",
+		func(sh *shard) int { return oneIf(sh.session.Hold().Held) })
+	sum("shards_unsettled", "Shards that park unnamed calls until an operator settles the books.",
+		func(sh *shard) int { return oneIf(sh.session.Hold().Unsettled) })
 	for name := range h.Services {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "keelhaul_host_service_held", Help: "1 while an operator holds a service's calls, on a node that hosts.",

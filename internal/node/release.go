@@ -44,7 +44,7 @@ func (s schemas) mayJoin(t *placement.Table) error {
 	return s.life.gate.MayJoin(t.Schemas.Record, t.Swept())
 }
 
-// Record, Forget, Gated, Disputed and GatedFrom serve the API.
+// Record, Forget, Gated and GatedFrom serve the API.
 func (s schemas) Record(ctx context.Context) (json.RawMessage, error) {
 	return documentOf(s.life.gate.Record(ctx))
 }
@@ -57,11 +57,11 @@ func (s schemas) Forget(ctx context.Context, f api.Forget) (json.RawMessage, err
 	return documentOf(s.life.gate.Forget(ctx, f.Schema, census))
 }
 
-func (s schemas) Gated() bool {
-	return s.life.router.Speaks(gate.ClientsVersion) && s.life.gate.GuardsReplies()
+func (s schemas) Gated() (gated, disputed bool) {
+	recorded := s.life.router.Speaks(gate.ClientsVersion) && s.life.gate.HasReplies()
+	disputed = s.life.gate.DisputesReplies()
+	return recorded && !disputed, disputed
 }
-
-func (s schemas) Disputed() bool { return s.life.gate.DisputesReplies() }
 
 func (s schemas) GatedFrom(ctx context.Context, slice ident.Slice) (ident.Token, error) {
 	return s.life.router.GatedFrom(ctx, slice)

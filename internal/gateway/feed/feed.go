@@ -82,9 +82,6 @@ func Parse(r api.FeedRequest, keys api.KeyPrefixes) (q Query, err error) {
 
 func invalid(format string, args ...any) error { return api.Errorf(api.CodeInvalid, format, args...) }
 
-// Resumes reports whether the reader has a cursor.
-func (q Query) Resumes() bool { return q.cursor != nil }
-
 // Page is an [api.FeedPage] whose records are encoded.
 type Page struct {
 	Actors, Turns []api.FeedRecords

@@ -16,7 +16,9 @@ func (d *diagnosis) calls() {
 	}
 	if d.Cluster.CallsUnsettled != "" {
 		d.add("calls_unsettled", api.Warning, nil, "Unnamed calls that mail and timers make for earlier work are parked, "+
-			"since nobody has said that the calls which a restore or a recovery lost are accounted for.", settleAdvice(d.Cluster))
+			"since nobody has said that the calls which a restore or a recovery lost are accounted for.",
+			"Once they are, and the cluster has version 13, run `keelhaul calls settle`. "+
+				"Then see `keelhaul calls retry --help` for those that are parked: their deadlines run on.")
 	}
 	for _, h := range d.Cluster.HeldServices {
 		since := (time.Duration(max(d.TimeMs-h.SinceMs, 0)) * time.Millisecond).Round(time.Second)
@@ -38,15 +40,4 @@ func (d *diagnosis) calls() {
 	since := time.Duration(max(d.TimeMs-c.FailingSinceMs, 0)) * time.Millisecond
 	d.add("calls", api.Warning, nodes, fmt.Sprintf("Failing: %s. That of %q to %s has failed for %v, last with %q.", how, c.Actor, c.Service, since.Round(time.Second), c.LastError),
 		"They are tried again under the same keys, unless they are parked for doubt. See `keelhaul calls list --failing`; mend the service, or end one with `keelhaul calls answer` or `skip`.")
-}
-
-func settleAdvice(cluster api.Cluster) string {
-	advice := "Once they are, run `keelhaul calls settle --yes`"
-	if cluster.EarlierLosses {
-		advice = "Once those of every loss are, run `keelhaul calls settle --yes --all-losses`"
-	}
-	if cluster.Version < api.UnsettledVersion {
-		advice = "Upgrade every node, and drop --cluster-version. " + advice
-	}
-	return advice + ". Then see `keelhaul calls retry --help` for those that are parked: their deadlines run on."
 }

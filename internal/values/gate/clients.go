@@ -99,11 +99,6 @@ func (r Record) disputesReplies(release Release) bool {
 	return false
 }
 
-func (r Record) guardsReplies(release Release) bool {
-	isReply := func(f ClientForm) bool { return f.isReply }
-	return !slices.ContainsFunc(r.lackedForms(release), isReply) && !r.disputesReplies(release)
-}
-
 func (r Record) clientProblems(release Release) (problems []Problem) {
 	for _, e := range release {
 		for _, own := range e.clients {

@@ -234,10 +234,12 @@ func (g *Gate) copy() *parsedRecord {
 // Suspects is [Record.Suspects] for this node.
 func (g *Gate) Suspects() bool { return g.copy().suspects }
 
-// GuardsReplies reports whether the record has this release's replies, and no form in which what they omit means something else.
-func (g *Gate) GuardsReplies() bool { return g.copy().guardsReplies(g.release) }
+// HasReplies reports whether the record has the forms of this release's replies.
+func (g *Gate) HasReplies() bool {
+	return !slices.ContainsFunc(g.copy().lackedForms(g.release), func(f ClientForm) bool { return f.isReply })
+}
 
-// DisputesReplies reports whether the record has such a form, even if it lacks this release's own.
+// DisputesReplies reports whether the record has a form in which what they omit means something else.
 func (g *Gate) DisputesReplies() bool { return g.copy().disputesReplies(g.release) }
 
 // Survey is [Record.Survey] for this node. No quarantine guards it, so it runs none of the program's methods, and passes every word.
