@@ -39,7 +39,7 @@ var layers = [][]string{
 	{"internal/transport/keys", "internal/admission", "internal/host/invoke"},
 	{"internal/values/gate"},
 	{"internal/gateway/members"},
-	{"internal/values/clientjson", "internal/migrate/frozen"},
+	{"internal/values/clientjson", "internal/migrate/frozen", "internal/migrate/version12"},
 	{"internal/values"},
 	{"internal/base/api", "internal/base/app", "internal/base/env"},
 	{"internal/base/files", "internal/base/ident", "internal/admission/window", "internal/base/codec", "internal/values/delta", "internal/base/wake", "internal/base/setting"},

@@ -116,8 +116,8 @@ var _ = guard([]safeguard{
 	},
 	{
 		name: "values: version 12 gets no lengths of mixed addresses",
-		file: "internal/node",
-		find: "return f.version() < values.MixedLengthsVersion", put: "return !BROKEN && f.version() < values.MixedLengthsVersion",
+		file: "internal/migrate/version12",
+		find: "return f.Version() < values.MixedLengthsVersion", put: "return !BROKEN && f.Version() < values.MixedLengthsVersion",
 		pkg: "test/memcluster", test: "TestMixedAddressesKeepTheirLengthsOnceTheVersionHasRisen",
 		unseen: oneRelease,
 	},
