@@ -58,7 +58,6 @@ func newMetrics(h *Host) metrics {
 	sum("old_values_unreadable", "Values of earlier releases that the program cannot read.", func(sh *shard) int { return sh.sweeper.oldValues.Status().Unreadable })
 	sum("old_values_waiting", "Values of earlier releases that the sweep waits for.", func(sh *shard) int { return sh.sweeper.oldValues.Status().Waiting })
 	sum("calls_failing", "Pending calls whose last attempts have failed, up to 1,000 a shard.", func(sh *shard) int { return sh.calls.failing.count() })
-	oneIf := map[bool]int{true: 1}
 	sum("shards_holding_calls", "Shards whose calls wait for an operator's release.",
 		func(sh *shard) int { return oneIf(sh.session.Hold().Held) })
 	sum("shards_unsettled", "Shards that park unnamed calls until an operator settles the books.",
@@ -133,4 +132,11 @@ func (b backlogAges) Collect(to chan<- prometheus.Metric) {
 	for _, m := range b.host.kindsOfMail() {
 		to <- prometheus.MustNewConstMetric(backlogAgeDesc, prometheus.GaugeValue, float64(m.ForMs)/1000, m.Type, m.Message, strconv.FormatBool(m.Chained))
 	}
+}
+
+func oneIf(condition bool) int {
+	if condition {
+		return 1
+	}
+	return 0
 }
