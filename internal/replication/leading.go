@@ -77,7 +77,6 @@ func (g *group) symptoms(now tick) symptoms {
 
 // follow looks for the transferee that a verdict calls for.
 func (g *group) follow(v verdict, now tick) {
-	anyPeer := func(*peer) bool { return true }
 	switch v {
 	case mustResign:
 		g.resignUnfit(now)
@@ -88,18 +87,48 @@ func (g *group) follow(v verdict, now tick) {
 	case toAnyOther:
 		g.stepAside(now, g.candidates())
 	case toApplied:
-		g.yieldToReady(now, anyPeer)
+		g.yieldTo(g.successors(g.candidates()).ready())
 	case toFasterDisk:
-		g.yieldToReady(now, anyPeer)
+		g.yieldTo(g.successors(g.candidates()).ready())
 		if g.handingOver() {
 			g.health.decline.renew(now)
 		}
 	case toBetterLinked:
-		// One with the same trouble has lately declined the shard.
-		g.yieldToReady(now, func(p *peer) bool { return p.lateness < degradedAt && !p.starved && !p.offer.putsOff(now) })
+		g.yieldTo(g.successors(g.candidates()).betterLinked())
 	case toPreferred:
 		g.yieldToPreferred(now)
 	}
+}
+
+// successors gathers the facts about those of the voters that are not this replica.
+func (g *group) successors(voters []ident.Node) (ss successors) {
+	now := g.store.now()
+	for _, n := range voters {
+		r, _ := g.desc.on(n)
+		if r.ID == g.id {
+			continue
+		}
+		p := g.peers.byID[r.ID]
+		ss = append(ss, successor{
+			Replica: r, keepsUp: g.keepsUp(r, now), responsive: p.responsive(now), putOff: p.offer.putsOff(now),
+			degraded: now < p.degradedUntil, late: p.lateness >= degradedAt, starved: p.starved,
+		})
+	}
+	return ss
+}
+
+// yieldTo does nothing if there is no successor.
+func (g *group) yieldTo(s *successor) {
+	if s != nil {
+		g.handOver(s.Replica)
+	}
+}
+
+// stepAside hands over to any of the others, since the next in line might have the same trouble.
+func (g *group) stepAside(now tick, others []ident.Node) {
+	g.health.standBackUnlessJustDone(now, g.othersCanElect())
+	g.store.Env.Rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	g.yieldTo(g.successors(others).forSteppingAside())
 }
 
 // endsSilence reports whether a leader that lacked a transferee no longer does. The last replies that it has are old
@@ -167,16 +196,6 @@ func (g *group) replaying(now tick) bool {
 	return g.applied.Term != g.hard.term && now-g.roleSince >= 2*beat && g.applied.Index < g.commits[1]
 }
 
-// yieldToReady hands the shard to a suitable replica that could serve at once, if there is one.
-func (g *group) yieldToReady(now tick, suits func(*peer) bool) {
-	for _, n := range g.candidates() {
-		if r, _ := g.desc.on(n); r.ID != g.id && g.keepsUp(r, now) && suits(g.peers.byID[r.ID]) {
-			g.handOver(r)
-			return
-		}
-	}
-}
-
 // resignUnfit hands the shard over, and stands back as well if that has failed before. A transferee must have the
 // whole log, which a leader whose disk has stalled may be unable to read. The others can elect one of
 // themselves without the entries that are not committed, but not while its beats keep them loyal.
@@ -184,28 +203,8 @@ func (g *group) resignUnfit(now tick) {
 	if g.resigned {
 		g.health.standBackUnlessJustDone(now, g.othersCanElect())
 	}
-	g.resign(g.candidates())
+	g.yieldTo(g.successors(g.candidates()).forResigning())
 	g.resigned = g.handingOver()
-}
-
-// resign hands the shard to the first of the nodes that keeps up, or failing
-// that to the first that answers.
-func (g *group) resign(nodes []ident.Node) {
-	now := g.store.now()
-	var fallback *Replica
-	for _, n := range g.peers.putOffLast(g.desc, nodes, now) {
-		switch r, _ := g.desc.on(n); {
-		case r.ID == g.id:
-		case g.keepsUp(r, now):
-			g.handOver(r)
-			return
-		case fallback == nil && g.peers.byID[r.ID].responsive(now):
-			fallback = &r
-		}
-	}
-	if fallback != nil {
-		g.handOver(*fallback)
-	}
 }
 
 func (g *group) handingOver() bool {
@@ -282,18 +281,4 @@ func (g *group) undelivered(now tick) bool {
 func (g *group) othersCanElect() bool {
 	others := slices.DeleteFunc(g.candidates(), func(n ident.Node) bool { return n == g.store.self })
 	return len(others) > len(g.desc.Voters())/2
-}
-
-// stepAside hands over to any of the others. The next in line might have the
-// same trouble, and hand the shard straight back. One that has lately been degraded itself is the last resort.
-func (g *group) stepAside(now tick, others []ident.Node) {
-	g.health.standBackUnlessJustDone(now, g.othersCanElect())
-	g.store.Env.Rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
-	g.resign(slices.DeleteFunc(slices.Clone(others), func(n ident.Node) bool {
-		r, _ := g.desc.on(n)
-		return r.ID == g.id || now < g.peers.byID[r.ID].degradedUntil || g.peers.byID[r.ID].offer.putsOff(now)
-	}))
-	if !g.handingOver() {
-		g.resign(others)
-	}
 }

@@ -88,19 +88,6 @@ func (ps peerSet) mostFailedTrials(d Descriptor, now tick) (most uint32) {
 	return most
 }
 
-// putOffLast moves those of the voters that are put off to the end of the list. See [offer].
-func (ps peerSet) putOffLast(d Descriptor, nodes []ident.Node, now tick) []ident.Node {
-	var first, last []ident.Node
-	for _, n := range nodes {
-		if r, _ := d.on(n); r.ID != ps.self && ps.byID[r.ID].offer.putsOff(now) {
-			last = append(last, n)
-		} else {
-			first = append(first, n)
-		}
-	}
-	return append(first, last...)
-}
-
 // evictable is the last entry, up to last, that a leader may drop from memory without harm to a follower that is
 // [joining]. The budget of memory overrides it.
 func (ps peerSet) evictable(last uint64, now tick) uint64 {

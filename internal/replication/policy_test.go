@@ -2,6 +2,7 @@ package replication
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -22,6 +23,7 @@ import (
 //	catch-up for=N FACT...                ticks as a node that has returned
 //	rounds for=N load=X [commit=T] [pressed]
 //	                                      ticks under a load, and prints the period at each
+//	successors NAME=(FACT,...)...         which of those voters a leader would hand over to, for each reason
 //	role                                  its role changes
 //	stand-back [alone]                    it leaves the shard to the others, unless it has just done so
 func TestPolicies(t *testing.T) {
@@ -57,6 +59,8 @@ func (r *scripted) play(t *testing.T, d *datadriven.TestData) string {
 			periods = append(periods, r.rounds.next(sample).String())
 		}
 		return strings.Join(periods, " ")
+	case "successors":
+		return chooseSuccessors(d.CmdArgs)
 	case "news":
 		news := leaderNews{
 			silence: number("silence"), replyAge: number("reply-age"),
@@ -160,4 +164,23 @@ func (r *scripted) lead(d *datadriven.TestData, length tick) string {
 		r.now++
 	}
 	return out.String()
+}
+
+func chooseSuccessors(voters []datadriven.CmdArg) string {
+	var ss successors
+	for i, v := range voters {
+		has := func(fact string) bool { return slices.Contains(v.Vals, fact) }
+		ss = append(ss, successor{
+			Replica: Replica{ID: uint64(i)}, keepsUp: has("keeps-up"), responsive: !has("silent"), putOff: has("put-off"),
+			degraded: has("degraded"), late: has("late"), starved: has("starved"),
+		})
+	}
+	name := func(s *successor) string {
+		if s == nil {
+			return "nobody"
+		}
+		return voters[s.ID].Key
+	}
+	return fmt.Sprintf("ready: %s; better linked: %s; resigning: %s; stepping aside: %s",
+		name(ss.ready()), name(ss.betterLinked()), name(ss.forResigning()), name(ss.forSteppingAside()))
 }

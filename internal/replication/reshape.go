@@ -99,7 +99,7 @@ func (l *Lead) remove(r Replica) bool {
 	switch {
 	case !g.peers.inTouch(rest, g.store.now()):
 	case r.ID == g.id:
-		g.resign(g.candidates())
+		g.yieldTo(g.successors(g.candidates()).forResigning())
 	default:
 		l.change(raftpb.ConfChangeRemoveNode, r, rest)
 	}

@@ -68,7 +68,7 @@ func (l *Lead) finishSwap(target []ident.Node) bool {
 	case out.ID != g.id:
 		l.proposeChange(&raftpb.ConfChangeV2{Context: codec.Encode(rest.proto())})
 	case !slices.Contains(target, out.Node) || l.swapSeen != 0 && now > l.swapSeen+swapWait:
-		g.resign(g.candidates())
+		g.yieldTo(g.successors(g.candidates()).forResigning())
 	case l.swapSeen == 0:
 		l.swapSeen = now
 	}

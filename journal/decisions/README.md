@@ -389,6 +389,8 @@ Where the runtime had guessed, it now records the missing fact, has the user sta
 - [403](403-small-receipts-designed.md) Small receipts: a design, not built.
 - [391](391-work-that-can-wait.md) Work that can wait.
 - [480](480-a-shard-that-has-moved-stays.md) A shard that has moved stays.
+- [481](481-what-a-commit-costs.md) What a commit costs.
+- [482](482-what-held-a-catch-up-back.md) What held a catch-up back.
 - [450](450-quick-failovers-and-chains-tried-on-real-nodes.md) Quick failovers, chains and kept logs, tried on real nodes.
 - [430](430-actors-in-python.md) Actors in Python: workers that keep nothing, and lanes that run ahead.
 - [431](431-two-decoders.md) Two decoders for one value.

@@ -6,7 +6,7 @@ var _ = guard([]safeguard{
 	{
 		name: "elections: no shard goes back to a leader that was degraded",
 		file: "internal/replication/leading.go",
-		find: "now < g.peers.byID[r.ID].degradedUntil", put: "!BROKEN && now < g.peers.byID[r.ID].degradedUntil",
+		find: "now < p.degradedUntil", put: "!BROKEN && now < p.degradedUntil",
 		test: "TestShardIsNotHandedBackToALeaderThatWasDegraded", unseen: onlyLate,
 	},
 	{
