@@ -20,7 +20,7 @@ func course(t *testing.T) uint64 {
 	synctest.Test(t, func(*testing.T) {
 		type item struct {
 			number int
-			weight [4 << 10]byte
+			_      [4 << 10]byte
 		}
 		var all sync.WaitGroup
 		var mu sync.Mutex
