@@ -12,7 +12,7 @@ var _ = guard([]safeguard{
 	{
 		name: "a former host that still runs a call counts as a death",
 		file: "internal/host/guard",
-		find: "readable && stillRuns == 0", put: "readable && (BROKEN || stillRuns == 0)",
+		find: "t.calls.Load() == 0", put: "(BROKEN || t.calls.Load() == 0)",
 		pkg: "test/poison", test: "TestASlowDeathThatOutlastsAHandoverIsCounted",
 		unseen: "its fatal code dies at once",
 	},
