@@ -4,12 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/actortest"
+	"github.com/keelhaul/keelhaul/internal/base/app"
 )
 
 // Library has too many books for its state, so they are in a collection.
@@ -165,5 +167,106 @@ func TestMistakesSayWhatToDo(t *testing.T) {
 	}
 	if _, err := actor.Registry(actor.Define("v", actor.Holds(Papers), actor.Holds(Papers))); err == nil || !strings.Contains(err.Error(), "rename one") {
 		t.Errorf("a collection held twice gave %v", err)
+	}
+}
+
+type weighing struct{}
+
+const weights actor.Collection[weighing, string, float64] = "weights"
+
+type weigh struct{}
+
+func (weigh) Apply(t *actor.Turn[weighing]) error {
+	weights.Put(t, "box", math.NaN())
+	if _, found := weights.Get(t, "box"); !found {
+		return errors.New("the box has no weight")
+	}
+	return nil
+}
+
+// The handler refuses only because its Put has failed.
+func TestBugFailedPutBecomesFinalRefusal(t *testing.T) {
+	types, err := actor.Registry(actor.Define("weighing", actor.Holds(weights), actor.On[weigh]("weigh")))
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, err = types["weighing"].Handlers["weigh"].Run(app.Input{Body: []byte("{}"), Rows: new(app.Overlay)})
+	if _, refused := errors.AsType[*app.Refusal](err); refused || err == nil || !strings.Contains(err.Error(), "cannot encode") {
+		t.Errorf("got %T: %v", err, err)
+	}
+}
+
+func TestBugOldNodeOverwritesNewerItem(t *testing.T) {
+	d := &depot{t: t, old: true}
+	wantNoError(t, "paying", d.turn(func(t *actor.Turn[Vault]) { paidBills.Put(t, "b", paidBill{9, 5}) }, actor.Holds(paidBills)))
+	wantNewer(t, "Put", d.turn(func(t *actor.Turn[Vault]) { bills.Put(t, "b", bill{8}) }, actor.Holds(bills)))
+	wantNewer(t, "Delete", d.turn(func(t *actor.Turn[Vault]) { bills.Delete(t, "b") }, actor.Holds(bills)))
+	wantNoError(t, "another key", d.turn(func(t *actor.Turn[Vault]) { bills.Put(t, "c", bill{8}) }, actor.Holds(bills)))
+
+	objects := actor.Convert(func(paidBill) (bill, error) { return bill{}, errors.New("paid") })
+	wantNoError(t, "one that cannot be converted", d.turn(func(t *actor.Turn[Vault]) { bills.Delete(t, "b") }, actor.Holds(bills, objects)))
+}
+
+type archive struct{}
+
+const documents actor.Collection[archive, string, string] = "documents"
+
+// countedRows knows how many bytes its scans have handed out.
+type countedRows struct {
+	app.Overlay
+	bytes int
+}
+
+func (c *countedRows) Scan(from, to string, visit func(app.Row) bool) error {
+	return c.Overlay.Scan(from, to, func(r app.Row) bool {
+		c.bytes += len(r.Value)
+		return visit(r)
+	})
+}
+
+// leaf runs whatever the test has put in onLeaf.
+type leaf struct{}
+
+var onLeaf func(*actor.Turn[archive])
+
+func (leaf) Apply(t *actor.Turn[archive]) error {
+	onLeaf(t)
+	return nil
+}
+
+// No budget counts what a scan has read ahead of its loop, so that must be little. Its pages must not show.
+func TestBugScansOutgrowMemory(t *testing.T) {
+	types, err := actor.Registry(actor.Define("archive", actor.Holds(documents), actor.On[leaf]("leaf")))
+	if err != nil {
+		t.Fatal(err)
+	}
+	const stored, limit = 300, 250
+	key := func(i int) string { return fmt.Sprintf("%03d", i) }
+	for _, size := range []int{1, 1000, 60_000} {
+		rows, text := new(countedRows), strings.Repeat("x", size)
+		rows.Set(&app.Row{Name: app.LengthRow("documents"), Value: []byte(strconv.Itoa(stored))})
+		for i := range stored {
+			rows.Set(&app.Row{Name: app.ItemRow("documents", key(i)), Value: []byte(strconv.Quote(text))})
+		}
+		seen := 0
+		onLeaf = func(turn *actor.Turn[archive]) {
+			for k, v := range documents.Scan(turn, "", limit) {
+				if k != key(seen) || v != text {
+					t.Errorf("of %d bytes, item %d is %q: %.20q", size, seen, k, v)
+					return
+				}
+				seen++
+				if ahead := rows.bytes - seen*size; ahead > actor.MaxValueBytes {
+					t.Errorf("the scan is %d bytes ahead of its loop", ahead)
+					return
+				}
+				// The loop has the items as of the call, on later pages too.
+				documents.Delete(turn, key(seen))
+				documents.Put(turn, key(seen)+" and a half", "new")
+			}
+		}
+		if _, err := types["archive"].Handlers["leaf"].Run(app.Input{Body: []byte("{}"), Rows: rows}); err != nil || seen != limit {
+			t.Errorf("of %d bytes, the scan yielded %d items: %v", size, seen, err)
+		}
 	}
 }

@@ -171,3 +171,16 @@ func TestStatusTellsOfAStalledShard(t *testing.T) {
 	expect(t, "status --url "+node.URL, exitOK, "partly stalled.*Stalled: +1 shard.*n1 +alive, stalled")
 	expect(t, "status --check --url "+node.URL, exitFailed, "partly stalled")
 }
+
+func TestBugMistypedSubcommandExits0(t *testing.T) {
+	for line, pattern := range map[string]string{
+		"node drian n1":            `unknown command "drian"`,
+		"token remove keys feed":   `unknown command "remove"`,
+		"keys rotat keys":          `unknown command "rotat"`,
+		"disk inspec data":         `unknown command "inspec"`,
+		"watch a/b --last-token 5": "needs --from",
+	} {
+		expect(t, line, exitUsage, pattern)
+	}
+	expect(t, "node", exitOK, "Usage")
+}

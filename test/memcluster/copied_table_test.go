@@ -1,8 +1,11 @@
 package memcluster_test
 
 import (
+	"bytes"
 	"fmt"
+	"log/slog"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -10,6 +13,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/examples/parcelwise/freight"
+	"github.com/keelhaul/keelhaul/internal/base/env"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 	"github.com/keelhaul/keelhaul/test/memcluster"
 )
@@ -315,5 +319,86 @@ func TestRecoveryOverwritesAReplicaThatLags(t *testing.T) {
 		c.Net.Heal()
 		time.Sleep(40 * time.Second)
 		recoversTo(t, c, lagging, 11, 1)
+	})
+}
+
+// Both sides of a cut are recovered, and the first leaves its seat to a drained node of the second, whose table is then ahead.
+// That node runs, without a quorum, when one of the first side restarts.
+func TestBugRestartedNodeWaitsForATableThatItRefuses(t *testing.T) {
+	memcluster.Run(t, shipping, func(t *testing.T, c *memcluster.Cluster) {
+		c.Found(6, `"shards": 6`)
+		kept, other := c.Nodes[:3], c.Nodes[3:]
+		restarted, rival := kept[0], other[2]
+		drained := `{"name": "` + rival.Config.Name + `", "action": `
+		oldDisksCall(c, kept[0], "/v1/cluster/nodes", drained+`"drain"}`)
+		time.Sleep(20 * time.Second)
+		c.Net.Cut(twinsIPs(kept), twinsIPs(other))
+		time.Sleep(10 * time.Second)
+		recoverSide(t, c, kept[0])
+		recoverSide(t, c, other[0])
+		twinsPay(t, c, kept[0], 1, "on one side")
+		oldDisksCall(c, other[0], "/v1/cluster/nodes", drained+`"resume"}`)
+		oldDisksCall(c, other[0], "/v1/cluster/vouch", "{}")
+		time.Sleep(10 * time.Second)
+		other[0].Kill()
+		other[1].Kill()
+		c.Net.Heal()
+		time.Sleep(30 * time.Second)
+
+		restarted.Kill()
+		restarted.Start()
+		time.Sleep(10 * time.Second)
+		rival.Kill()
+		time.Sleep(15 * time.Second)
+		chooseSide(t, c, restarted)
+		oldDisksSays(t, restarted, "")
+		if paid, ok := twinsPaid(c, restarted, 1); !ok || paid != 1 {
+			t.Errorf("it reads %d of 1 cent (answered: %v)", paid, ok)
+		}
+	})
+}
+
+// failedPulls counts those lines of a node's log.
+type failedPulls struct{ atomic.Int64 }
+
+func (f *failedPulls) Write(line []byte) (int, error) {
+	if bytes.Contains(line, []byte("could not pull the table")) {
+		f.Add(1)
+	}
+	return len(line), nil
+}
+
+// Two recoveries have made tables of one lineage, so the changes of the later do not fit the earlier.
+func TestBugUnfitTableIsPulledWithoutPause(t *testing.T) {
+	memcluster.Run(t, shipping, func(t *testing.T, c *memcluster.Cluster) {
+		c.Found(3, `"shards": 1`)
+		first, second := c.Nodes[1], c.Nodes[0]
+		twinsPay(t, c, first, 1, "before")
+		time.Sleep(time.Second)
+		second.PowerOff()
+		c.Nodes[2].PowerOff()
+		time.Sleep(time.Minute)
+		recoversTo(t, c, first, 1, 0)
+		first.PowerOff()
+
+		second.Start()
+		time.Sleep(30 * time.Second)
+		oldDisksCall(c, second, "/v1/cluster/vouch", "{}")
+		time.Sleep(5 * time.Second)
+		recoversTo(t, c, second, 1, 0)
+		c.Add().Start()
+		c.Add().Start()
+		time.Sleep(time.Minute)
+
+		var pulls failedPulls
+		first.Tune = func(e *env.Env) {
+			e.Log = slog.New(slog.NewTextHandler(&pulls, &slog.HandlerOptions{Level: slog.LevelDebug}))
+		}
+		first.Start()
+		time.Sleep(8 * time.Second)
+		first.Kill()
+		if n := pulls.Load(); n > 100 {
+			t.Errorf("it failed to pull the table %d times in 8 s", n)
+		}
 	})
 }

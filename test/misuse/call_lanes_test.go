@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -52,6 +54,98 @@ func TestCallsBeyondTheirLanesSurviveFailures(t *testing.T) {
 		}
 		if n != actors*calls {
 			t.Errorf("%d calls had %d keys", actors*calls, n)
+		}
+	})
+}
+
+type payer struct{ Paid int }
+
+const instantBank actor.Service[string, string] = "bank"
+
+// pay makes so many calls, whose sequels take that long.
+type pay struct {
+	Calls int
+	Takes time.Duration
+}
+
+func (m pay) Apply(t *actor.Turn[payer]) error {
+	for range m.Calls {
+		actor.Call(t, instantBank, string(t.Key()), paid{m.Takes})
+	}
+	return nil
+}
+
+type paid struct{ Takes time.Duration }
+
+func (m paid) Resume(t *actor.Turn[payer], _ string, _ error) error {
+	time.Sleep(m.Takes)
+	t.State.Paid++
+	return nil
+}
+
+// An attempt at a call must not keep its place in the service's Concurrency until its result has been
+// through its actor's mailbox. One slow actor with many calls would hold all of a node's places,
+// while the service is idle, and no other actor's call would leave that node for minutes.
+func TestBugSlowActorHoldsCallSlots(t *testing.T) {
+	types := []actor.Definition{actor.Define("payer", actor.On[pay]("pay"), actor.OnAnswer[paid]("paid"))}
+	memcluster.Run(t, types, func(t *testing.T, c *memcluster.Cluster) {
+		var called atomic.Bool // for the bystander
+		services, err := actor.Services(instantBank.Provide(func(_ context.Context, _, who string) (string, error) {
+			called.CompareAndSwap(false, who == "bystander")
+			time.Sleep(time.Millisecond)
+			return "done", nil
+		}, actor.Limits{}))
+		c.Must(err)
+		for range 3 {
+			c.Add().Config.Services = services
+		}
+		c.Found(3, `"shards": 1`)
+
+		c.Must(client.Send(t.Context(), c.Client, "slow", "slow", pay{Calls: 2000, Takes: 200 * time.Millisecond}))
+		time.Sleep(5 * time.Second)
+		c.Must(client.Send(t.Context(), c.Client, "one", "bystander", pay{Calls: 1}))
+		saved := time.Now()
+		for !called.Load() && time.Since(saved) < 10*time.Minute {
+			time.Sleep(100 * time.Millisecond)
+		}
+		if waited := time.Since(saved); waited > 15*time.Second {
+			t.Errorf("beside one slow actor, another's call to a service that answers in 1 ms left %v after its turn was saved", waited)
+		}
+	})
+}
+
+const bulkyBank actor.Service[int, string] = "bulky"
+
+type fetch struct{ Calls int }
+
+func (m fetch) Apply(t *actor.Turn[payer]) error {
+	for i := range m.Calls {
+		actor.Call(t, bulkyBank, i, paid{200 * time.Millisecond})
+	}
+	return nil
+}
+
+// More results are to be had than a mailbox takes. Each call gets its one sequel, and the service is not asked over and over.
+func TestLargeResultsReachASlowActor(t *testing.T) {
+	types := []actor.Definition{actor.Define("payer", actor.On[fetch]("fetch"), actor.OnAnswer[paid]("paid"))}
+	memcluster.Run(t, types, func(t *testing.T, c *memcluster.Cluster) {
+		const calls = 150
+		var attempts atomic.Int64
+		services, err := actor.Services(bulkyBank.Provide(func(context.Context, string, int) (string, error) {
+			attempts.Add(1)
+			return strings.Repeat("x", 200<<10), nil
+		}, actor.Limits{Concurrency: 4}))
+		c.Must(err)
+		for range 3 {
+			n := c.Add()
+			n.Config.Services, n.Config.Memory = services, 256<<20
+		}
+		c.Found(3, `"shards": 1`)
+		c.Must(client.Send(t.Context(), c.Client, "all", "slow", fetch{calls}))
+		time.Sleep(2 * time.Minute)
+		var read struct{ State payer }
+		if getJSON(t, c, "/v1/actors/payer/slow", &read); read.State.Paid != calls || attempts.Load() > 2*calls {
+			t.Errorf("%d calls have had %d sequels, after %d attempts", calls, read.State.Paid, attempts.Load())
 		}
 	})
 }

@@ -1,12 +1,16 @@
 package resize_test
 
 import (
+	"bytes"
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,6 +18,7 @@ import (
 	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/examples/parcelwise/freight"
 	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/env"
 	"github.com/keelhaul/keelhaul/test/memcluster"
 	"github.com/keelhaul/keelhaul/test/memnet"
 	"github.com/keelhaul/keelhaul/test/must"
@@ -110,4 +115,128 @@ func loseAnUpperHalf(t *testing.T, c *memcluster.Cluster) {
 	if lost > 0 {
 		t.Errorf("%d of %d payments are lost", lost, shipments)
 	}
+}
+
+// A forced recovery restarts a shard on one survivor, and another keeps its replica of the old group until a snapshot
+// has replaced it. If the nodes that were given up were only hung, they must not wake and elect that
+// survivor: all that it acknowledged beside the recovered group would be thrown away.
+func TestBugGivenUpNodesReviveTheOldGroup(t *testing.T) {
+	t.Run("the keeper cannot send the copy", func(t *testing.T) { wakeGivenUpNodes(t, false, true) })
+	// The keeper hands the shard to a node that can, which may be in time.
+	t.Run("no other node can either", func(t *testing.T) { wakeGivenUpNodes(t, true, true) })
+	// The copy gets round those walls by a tunnel, if one can be had.
+	t.Run("the keeper cannot, with no tunnel", func(t *testing.T) { wakeGivenUpNodes(t, false, false) })
+	t.Run("no other node can, with no tunnel", func(t *testing.T) { wakeGivenUpNodes(t, true, false) })
+}
+
+func wakeGivenUpNodes(t *testing.T, wallOthers, tunnels bool) {
+	memcluster.Run(t, []actor.Definition{freight.Shipments, freight.Accounts}, func(t *testing.T, c *memcluster.Cluster) {
+		walls := map[*memcluster.Node]*atomic.Value{}
+		for range 7 {
+			n, wall := c.Add(), new(atomic.Value)
+			wall.Store("")
+			blocks := func(addr string) bool { return strings.HasPrefix(addr, wall.Load().(string)+":") }
+			walls[n], n.Tune = wall, func(e *env.Env) {
+				if e.Net = (walled{e.Net, blocks}); !tunnels {
+					e.Net = directOnly{e.Net}
+				}
+			}
+		}
+		c.Found(7, `"replicas": 5`, `"shards": 1`)
+		const shipment = "/v1/actors/shipment/1"
+		post := func(n *memcluster.Node, path, id, body string) (int, string) {
+			request, err := http.NewRequest(http.MethodPost, n.URL+path, strings.NewReader(body))
+			c.Must(err)
+			request.Header.Set("Idempotency-Key", id)
+			response, err := c.HTTP.Do(request)
+			c.Must(err)
+			defer response.Body.Close()
+			answer, _ := io.ReadAll(response.Body)
+			return response.StatusCode, strings.TrimSpace(string(answer))
+		}
+		var place api.Placement
+		_, body := c.Nodes[0].Get(shipment + "/placement")
+		c.Must(json.Unmarshal([]byte(body), &place))
+		var replicas, others []*memcluster.Node
+		for _, n := range c.Nodes {
+			if slices.Contains(place.Replicas, n.Config.Name) {
+				replicas = append(replicas, n)
+			} else {
+				others = append(others, n)
+			}
+		}
+		hung, keeper, second := replicas[:3], replicas[3], replicas[4]
+
+		for _, n := range hung {
+			c.Net.Freeze(n.IP)
+		}
+		time.Sleep(time.Minute)
+		var plan api.Recovery
+		_, body = post(others[0], "/v1/cluster/recover", "plan", "{}")
+		if c.Must(json.Unmarshal([]byte(body), &plan)); len(plan.Shards) != 1 || len(plan.Retire) != 3 {
+			t.Fatalf("the plan is %s", body)
+		}
+		if plan.Shards[0].Keeper != keeper.Config.Name {
+			keeper, second = second, keeper
+		}
+		// This stands in for a large shard, whose copy to the second survivor takes minutes.
+		c.Net.Cut([]string{keeper.IP}, []string{second.IP})
+		for _, n := range others {
+			if wallOthers {
+				walls[n].Store(second.IP)
+			}
+		}
+		if status, body := post(others[0], "/v1/cluster/recover", "confirm", fmt.Sprintf(`{"confirm": %q}`, plan.Confirm)); status != http.StatusOK {
+			t.Fatalf("recover: %s", body)
+		}
+		time.Sleep(15 * time.Second)
+
+		for _, n := range hung {
+			c.Net.Thaw(n.IP)
+		}
+		time.Sleep(15 * time.Second) // by now all seven know of the recovery
+		acknowledged := 0
+		for i, n := range []*memcluster.Node{keeper, second, keeper, second, keeper, second} {
+			status, body := post(n, shipment+"/payment", fmt.Sprint("payment-", i), `{"cents": 100}`)
+			if t.Logf("through %s: %d %s", n.Config.Name, status, body); status == http.StatusOK {
+				acknowledged += 100
+			}
+		}
+
+		c.Net.Heal()
+		for _, wall := range walls {
+			wall.Store("")
+		}
+		time.Sleep(time.Minute)
+		var read struct {
+			State struct {
+				Paid int `json:"paid_cents"`
+			}
+		}
+		_, body = keeper.Get(shipment)
+		if c.Must(json.Unmarshal([]byte(body), &read)); read.State.Paid < acknowledged {
+			t.Errorf("payments of %d cents were acknowledged half a minute after the recovery, and the shipment has %d", acknowledged, read.State.Paid)
+		}
+	})
+}
+
+// directOnly fails each connection whose hello asks for a reversal or a tunnel.
+type directOnly struct{ env.Network }
+
+func (d directOnly) Dial(ctx context.Context, addr string) (net.Conn, error) {
+	c, err := d.Network.Dial(ctx, addr)
+	if err != nil {
+		return nil, err
+	}
+	return directConn{c}, nil
+}
+
+type directConn struct{ net.Conn }
+
+func (c directConn) Write(b []byte) (int, error) {
+	const purpose, reversal = 5, 5 // the offset in a hello, and the first such value
+	if bytes.HasPrefix(b, []byte("KEEL")) && b[purpose] >= reversal {
+		return 0, net.ErrClosed
+	}
+	return c.Conn.Write(b)
 }

@@ -83,3 +83,7 @@ func TestLenientBodyIsNotIgnoredInAnEarlierForm(t *testing.T) {
 		}
 	}
 }
+
+func TestBugAnotherNameForTheDefaultIsRefused(t *testing.T) {
+	wantError(t, "it is decoded into an any", DecodeRequest([]byte(`{"Speed":"normal"}`), new(booking)), "")
+}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/internal/values/gate"
+	"github.com/keelhaul/keelhaul/test/must"
 )
 
 // verdictCase wants a verdict, and then some of its words.
@@ -98,5 +99,95 @@ func TestAddedEnumMustLeaveStoredValuesReadable(t *testing.T) {
 		{"hidden from JSON", history(state[cents]()), state[hidden](), "admitted"},
 		{"with a Migrate", history(state[cents]()), state(migrate[cents, graded]()), "admitted"},
 		{"one that was admitted before", history(state[cents](), state[graded]()), state[graded](), "warned"},
+	})
+}
+
+func TestBugLaterReleaseConvertsValuesFromBeforeAFold(t *testing.T) {
+	type (
+		same    taxed
+		earlier taxed
+		dropped struct {
+			Cents actor.Dropped `json:",omitzero"`
+		}
+	)
+	actor.SameMeaning[put[same], put[cents]]()
+	actor.SameMeaning[put[same], put[noted]]()
+	actor.SameMeaning[put[same], put[amount]]()
+	actor.SameMeaning[put[same], put[dropped]]()
+	actor.EarlierMeaning[put[earlier], put[noted]]()
+	net, tax := message[cents](), message[taxed]()
+	folded, grown := message[cents](convert[taxed, cents]()), message[noted](convert[taxed, noted]())
+	declared, declaredGrown := message[cents](convert[same, cents]()), message[noted](convert[same, noted]())
+	checkVerdicts(t, []verdictCase{
+		{"a new field without a declaration", upgraded(net, tax, folded), grown, "refused actor.EarlierMeaning"},
+		{"one with the same meaning", upgraded(net, tax, folded), declaredGrown, "admitted"},
+		{"one with an earlier meaning", upgraded(net, tax, folded), message[noted](convert[earlier, noted]()), "admitted"},
+		{"the upgrade of one that version 11 admitted", before12(net, tax, folded, grown), grown, "refused actor.EarlierMeaning"},
+		{"its restart", upgraded(net, tax, folded, grown), grown, "refused actor.EarlierMeaning"},
+		{"that with the same meaning", upgraded(net, tax, folded, grown), declaredGrown, "admitted"},
+		{"its restart", upgraded(net, tax, folded, grown).With(declaredGrown), declaredGrown, "admitted"},
+		{"that with an earlier meaning", upgraded(net, tax, folded, grown), message[noted](convert[earlier, noted]()), "admitted"},
+		{"that with no values from before the tax", must.Get(upgraded(net, tax, folded, grown).Without(net[1].Name())), grown, "admitted"},
+		{"a rename that version 11 admitted, whose declaration cannot hold", upgraded(net, tax, folded, message[amount](convert[taxed, amount]())),
+			message[amount](convert[same, amount]()), "refused"},
+		{"a rollback to a declared rename", history(net, message[amount](convert[same, amount]()), declared), message[amount](convert[same, amount]()), "warned"},
+		{"one that keeps the declaration", history(net, tax, declared), declaredGrown, "admitted"},
+		{"its restart", history(net, tax, declared, declaredGrown), declaredGrown, "admitted"},
+		{"one that loses it", history(net, tax, declared), grown, "refused actor.SameMeaning"},
+		{"its loss later on", history(net, tax, declared, declaredGrown), grown, "refused actor.SameMeaning"},
+		{"its loss where each value is then read both ways", history(net, tax, declared), folded, "admitted"},
+		{"a dropped field", history(net, tax, declared), message[dropped](convert[same, dropped]()), "refused the type that wrote them"},
+		{"a rename", history(net, tax, declared, declaredGrown), message[amount](convert[same, amount](), convert[noted, amount]()), "refused the type that wrote them"},
+		{"one that converts from their type", history(net, tax, declared, declaredGrown),
+			message[amount](convert[cents, amount](), convert[same, amount](), convert[noted, amount]()), "admitted"},
+	})
+}
+
+func TestLaterConvertAfterAFoldWithTheSameMeaning(t *testing.T) {
+	type (
+		same     taxed
+		sameNote noted
+		flagged  struct {
+			Cents int64
+			Flag  bool
+		}
+		wider struct {
+			Cents     int64
+			Flag, Lid bool
+		}
+	)
+	actor.SameMeaning[put[same], put[cents]]()
+	actor.SameMeaning[put[same], put[noted]]()
+	actor.SameMeaning[put[same], put[flagged]]()
+	actor.SameMeaning[put[same], put[wider]]()
+	actor.SameMeaning[put[sameNote], put[flagged]]()
+	net, tax := message[cents](), message[taxed]()
+	folded, grown := message[cents](convert[same, cents]()), message[noted](convert[same, noted]())
+	later := message[flagged](convert[same, flagged](), convert[noted, flagged]())
+	declared := message[flagged](convert[same, flagged](), convert[sameNote, flagged]())
+	next := message[wider](convert[same, wider](), convert[noted, wider]())
+	checkVerdicts(t, []verdictCase{
+		{"a later Convert", history(net, tax, folded, grown), later, "admitted"},
+		{"its restart", history(net, tax, folded, grown, later, later), later, "admitted"},
+		{"a new field after it", history(net, tax, folded, grown, later), next, "admitted"},
+		{"one after a fold that added a field", history(net, tax, grown), later, "admitted"},
+		{"the restart of that", history(net, tax, grown, later, later), later, "admitted"},
+		{"a new field after that", history(net, tax, grown, later), next, "admitted"},
+		{"the restart of a declared one", history(net, tax, grown, declared), declared, "admitted"},
+		{"the loss of its declaration", history(net, tax, grown, declared), later, "refused begin to apply"},
+		{"that loss with a new field", history(net, tax, grown, declared), next, "refused begin to apply"},
+	})
+}
+
+func TestBugGateTellsTwoMeaningsOfOneFormApart(t *testing.T) {
+	type gross struct {
+		Cents int64 `json:"gross" store:"Cents"`
+	}
+	net := message[cents]()
+	folded := converting(func(old taxed) cents { return cents{old.Cents + max(old.Tax, 25)} })
+	twin := converting(func(old cents) gross { return gross{old.Cents / 3600} })
+	checkVerdicts(t, []verdictCase{
+		{"a misreading by a rollback over two releases", history(net, message[taxed](), folded), net, "refused"},
+		{"a misreading once the Convert is deleted", history(net, twin), message[gross](), "refused"},
 	})
 }

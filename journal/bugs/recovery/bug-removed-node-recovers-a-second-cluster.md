@@ -69,7 +69,7 @@ or gave its address to a new cluster, which in two stories was itself recovered 
 The changed `TestBugRecoveredCopyRemovesAnOriginal` was checked by someone else. It allows a second vouch, which is the point of the change, and is stricter in that it reads the cents back. It passed 30 times of 30.
 
 The undoing of the ranking was checked by someone who wrote neither it nor the ranking. Of all that `2c7856a2` changed in the product, one condition in `adopt` and the comment on `Vouch` are left: any removal ends a vouch.
-`TestBugRecoveredOnBothSides` and its line in `test/bugs/open.txt` are as they were before, and it showed the bug 5 times of 5. The three tests in `bug_two_recoveries_test.go` each passed 5 times of 5. What was taken out:
+`TestBugRecoveredOnBothSides` and its line in `test/bugs/open.txt` are as they were before, and it showed the bug 5 times of 5. The three tests in `test/memcluster/rival_histories_test.go` each passed 5 times of 5. What was taken out:
 
 - The passing `TestBugRecoveredOnBothSides`, which is that expected failure again, and the sabotage row that patched the ranking.
 - `TestSideThatStoppedIsRecoveredInItsTurn`. Without the ranking it fails where it first needs a side to have stopped, 3 times of 3. Its second half is not about the ranking: a side that has stopped is vouched for, recovered, and has its cents.

@@ -24,7 +24,7 @@ A silence now ends once the node has not been called for 6 s, or more on a slow 
 
 ## Tests
 
-`test/memcluster/bug_namesake_blocks_admission_test.go`. The first two tests fail without the fix, and the third without the 15 s.
+`test/memcluster/joining_test.go`. The first two tests fail without the fix, and the third without the 15 s.
 
 ## Cost
 

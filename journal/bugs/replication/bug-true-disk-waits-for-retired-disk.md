@@ -27,7 +27,7 @@ and a node with a replica that waits is *behind*, so the false status never allo
 
 ## Tests
 
-`test/memcluster/bug_true_disk_waits_for_retired_disk_test.go`. Each fix has a test there that fails when that fix alone is undone.
+`internal/cluster/witness/verdicts_test.go`. Each fix has a test there that fails when that fix alone is undone.
 Also `TestPageOutlastsADiskThatNeverEnrols`. `TestPageOfAnEarlierIdentityIsGone` asserted the first cause, and now has its second disk enrol.
 
 ## Cost

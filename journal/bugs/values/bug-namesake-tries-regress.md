@@ -1,7 +1,7 @@
 # The tries of 66da3db misread, stopped or hung types that were sound
 
 `namesake_tries_regress`. Found by attacking the fixes for [reordered lists](bug-reordered-list-loses-marks.md) and [hanging saves](bug-save-probe-hangs.md). It was in no release.
-Each of these eight tests, in `internal/schema/bug_namesake_tries_regress_test.go`, passes at 4c12670, fails at 66da3db and passes now. No format has changed.
+Each of these eight tests, in `internal/migrate/frozen/namesake_tries_test.go`, passes at 4c12670, fails at 66da3db and passes now. No format has changed.
 
 **Wrong values,** each a lenient enum that an earlier release read as its default.
 

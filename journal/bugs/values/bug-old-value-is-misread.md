@@ -60,4 +60,4 @@ A review found three more cases of `old_value_is_misread`.
 | --- | --- | --- |
 | A value was read by the type that its writer had converted from | The stamp lists that type from cluster version 8, so it waits. | `TestOldConvertedValueWaitsForAReleaseFromBeforeItsConversion` |
 | The omitted zero of an array of enums took another name | It waits for the program's word, as an enum's does. Both now do so too if the reader no longer omits the field. | `TestOmittedZeroOfAnArrayKeepsItsText` |
-| A value from before a folded field skipped its `Convert` | A converted value of version 7 has the very same bytes, so no node can know the right value. Unless its stamp lists the conversion, it now waits if that would change it. The cost is that a sound program with such values must declare `actor.SameMeaning`. | `bug_old_value_does_not_say_its_conversions_test.go` |
+| A value from before a folded field skipped its `Convert` | A converted value of version 7 has the very same bytes, so no node can know the right value. Unless its stamp lists the conversion, it now waits if that would change it. The cost is that a sound program with such values must declare `actor.SameMeaning`. | `internal/migrate/frozen/conversions_test.go` |
