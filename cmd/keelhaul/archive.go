@@ -57,10 +57,8 @@ left out keeps the value that a running archive has.`,
 		request := api.StartArchive{Place: args[0], ArchiveSchedule: api.ArchiveSchedule{
 			KeepMs: keep.Milliseconds(), BaseEveryMs: baseEvery.Milliseconds(), CutEveryMs: cutEvery.Milliseconds(),
 		}}
-		if request.Place != "" && !strings.Contains(request.Place, "://") {
-			if request.Place, err = filepath.Abs(request.Place); err != nil {
-				return err
-			}
+		if request.Place, err = absolutePlace(request.Place); err != nil {
+			return err
 		}
 		var started api.Archiving
 		began := time.Now()
@@ -76,6 +74,14 @@ left out keeps the value that a running archive has.`,
 		})
 	}
 	return cmd
+}
+
+// absolutePlace is a place as the nodes are to be told of it.
+func absolutePlace(place string) (string, error) {
+	if place == "" || strings.Contains(place, "://") {
+		return place, nil
+	}
+	return filepath.Abs(place)
 }
 
 // awaitFirstCut waits for one from after a time, since a place that is used again has older ones.
@@ -114,14 +120,20 @@ func inDays(d time.Duration) string {
 }
 
 func (c *cli) archiveStopCommand() *cobra.Command {
-	return &cobra.Command{
+	var request api.StopArchive
+	cmd := &cobra.Command{
 		Use:   "stop",
 		Short: "Stop archiving, and leave the archive as it is",
-		Args:  cobra.NoArgs,
+		Long: `A standby then stays at the last cut, and this cluster no longer notices its promotion.
+So stop also opens a cluster whose nodes have all restarted, and cannot reach the archive.
+
+With --revive, a cluster that a standby has replaced works again, so that you can read what
+the successor lacks. It fires its timers and makes its calls: unplug the services first.`,
+		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			var stopped api.Archiving
 			if err := c.insist(cmd.Context(), func(time.Time) error {
-				return c.call(cmd.Context(), http.MethodPost, "/v1/archive/stop", struct{}{}, &stopped)
+				return c.call(cmd.Context(), http.MethodPost, "/v1/archive/stop", request, &stopped)
 			}); err != nil {
 				return err
 			}
@@ -135,6 +147,8 @@ func (c *cli) archiveStopCommand() *cobra.Command {
 			})
 		},
 	}
+	cmd.Flags().BoolVar(&request.Revive, "revive", false, "even if a standby has been promoted")
+	return cmd
 }
 
 // onArchive makes a command that needs no cluster, but the archive that its first argument names.
@@ -195,7 +209,7 @@ func showArchive(w io.Writer, s archive.Status) {
 		row(w, "Held up", s.Trouble)
 	}
 	if s.Successor != "" {
-		row(w, "Handed over to", s.Successor)
+		row(w, "Handed over to", fmt.Sprintf("%s, at the cut %s", s.Successor, archive.Stamp(s.SealedCut.Until)))
 	}
 }
 

@@ -106,6 +106,8 @@ func (c *cli) commands() []*cobra.Command {
 		c.backupCommand(),
 		c.archiveCommand(),
 		c.restoreCommand(),
+		c.standbyCommand(),
+		c.promoteCommand(),
 		c.recoverCommand(),
 		c.vouchCommand(),
 		c.setCommand(),

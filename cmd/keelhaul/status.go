@@ -95,6 +95,12 @@ func fault(cluster api.Cluster) string {
 		return "missing disks that it cannot do without: put them back, or see `keelhaul recover`"
 	case !cluster.InMajority:
 		return "out of this node's reach: it is in a minority"
+	case cluster.Successor != "":
+		return "stopped for good, since cluster " + cluster.Successor + " has been promoted in its place"
+	case cluster.StandbyOf != "" && cluster.Shards.Unavailable+cluster.Shards.UnderReplicated == 0:
+		return "a standby: see `keelhaul standby status`"
+	case cluster.StandbyOf != "":
+		return "a standby, and degraded: see `keelhaul doctor`"
 	case cluster.Waiting != "":
 		return "not yet served by this node"
 	case cluster.Shards.Unavailable > 0:

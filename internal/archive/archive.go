@@ -12,7 +12,8 @@
 // names is stored. So a writer may die, or be replaced without knowing it, at any moment, and leave only litter.
 // A record has its own checksum and its predecessor's, and that of each object that it names.
 //
-// Package shipping writes an archive from the nodes, and package replay rebuilds a cut from one.
+// Package shipping writes an archive from the nodes, package replay rebuilds a cut from one, and package standby
+// keeps another cluster at the newest.
 package archive
 
 import (
@@ -82,12 +83,22 @@ func (a *Archive) put(ctx context.Context, name string, data []byte) (Object, er
 }
 
 func (a *Archive) read(ctx context.Context, name string) ([]byte, error) {
+	return checked(name, func() ([]byte, error) { return a.store.Get(ctx, name, maxUnpacked) })
+}
+
+// missing is the [ErrDamaged] of a file that is not there.
+type missing struct{ error }
+
+func (m missing) Unwrap() error { return m.error }
+
+// checked makes a read of a name that a record has given.
+func checked(name string, read func() ([]byte, error)) ([]byte, error) {
 	if !fs.ValidPath(name) {
 		return nil, Damaged("%q is not in it", name)
 	}
-	data, err := a.store.Get(ctx, name, maxUnpacked)
+	data, err := read()
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, Damaged("%s is missing", name)
+		return nil, missing{Damaged("%s is missing", name)}
 	} else if err != nil {
 		return nil, fmt.Errorf("cannot read %s: %w", name, err)
 	}

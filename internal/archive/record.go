@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -48,6 +49,29 @@ func (r *Record) Generation(shard ident.Shard) *Generation {
 	return nil
 }
 
+// CheckWhole fails unless the record's generations make up a cluster, and each has a base from before its cut.
+func (r *Record) CheckWhole() error {
+	var next ident.Slice
+	for _, g := range r.Generations {
+		if g.Start != next || g.End <= g.Start || g.Source == nil || g.Source.Base.Epoch >= r.Cut.Epoch {
+			break
+		}
+		next = g.End
+	}
+	if next != ident.Slices || r.Generations[len(r.Generations)-1].Start >= next {
+		return Damaged("record %d does not describe a whole cluster", r.Number)
+	}
+	return nil
+}
+
+// Edges lists the first slice of each shard.
+func (r *Record) Edges() (edges []ident.Slice) {
+	for _, g := range r.Generations {
+		edges = append(edges, g.Start)
+	}
+	return edges
+}
+
 // OldestBase is the earliest of the bases from which the record's shards would be rebuilt. It may be nil.
 func (r *Record) OldestBase() (oldest *Base) {
 	consider := func(s *Source) {
@@ -91,6 +115,11 @@ type Generation struct {
 // Range is the generation's slices.
 func (g Generation) Range() ident.Range { return ident.Range{Start: g.Start, End: g.End} }
 
+// Logs lists those that lead from the generation's base to its present. The last is its own, and has no end.
+func (g Generation) Logs() []Parent {
+	return append(slices.Clone(g.Source.Parents), Parent{g.ID, replication.Position{Index: math.MaxUint64}})
+}
+
 // Source is where the rebuilding of a generation begins: at a base of its own, or at one of a shard that it split from.
 type Source struct {
 	Base Base `json:"base"`
@@ -116,8 +145,20 @@ type Birth struct {
 // Sum is the one with which the new shard's log begins.
 func (b Birth) Sum() uint64 { return b.Source.Parents[len(b.Source.Parents)-1].Until.Sum }
 
-// Seal hands an archive over. The cluster whose record it is writes no more, and the successor goes on
-// from the record's cut. Records and seals compete for the same names, so there is one successor.
+// Seal hands an archive over. The cluster whose record it is stops for good, and the successor goes on
+// from the seal's cut. Records and seals compete for the same names, so there is one successor.
 type Seal struct {
 	Successor ident.Cluster `json:"successor,string"`
+	Cut       Cut           `json:"cut"`
+	// ReleaseCalls has the successor open without a hold.
+	ReleaseCalls bool `json:"release_calls,omitempty"`
+}
+
+// Sealed returns the record that follows this one, and has a seal.
+func (r *Record) Sealed(seal *Seal, now time.Time) *Record {
+	next := *r
+	next.Number, next.Previous, next.Time = r.Number+1, r.Digest, now.UTC()
+	next.Segments, next.Trouble = nil, ""
+	next.Seal, next.Seals = seal, append(slices.Clone(r.Seals), next.Number)
+	return &next
 }

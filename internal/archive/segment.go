@@ -14,7 +14,7 @@ type Segment struct {
 }
 
 // Chunk is one run of entries. It is compressed by itself, and the sums prove it,
-// so that a reader who wants only some shards could fetch only their bytes.
+// so that a standby fetches only the bytes of its shard.
 type Chunk struct {
 	Generation uint64               `json:"generation,string"`
 	After      replication.Position `json:"after"`
@@ -73,11 +73,28 @@ func (a *Archive) Fetch(ctx context.Context, s Segment) (Fetched, error) {
 
 // Run returns the entries of one of a segment's chunks.
 func (a *Archive) Run(f Fetched, c Chunk) (replication.Run, error) {
+	var packed []byte
 	if c.Offset >= 0 && c.Bytes >= 0 && c.Bytes <= len(f.data)-c.Offset {
-		run, err := a.decoder.DecodeAll(f.data[c.Offset:][:c.Bytes], nil)
-		if err == nil && replication.Run(run).Leads(c.After, c.Through) {
-			return run, nil
-		}
+		packed = f.data[c.Offset:][:c.Bytes]
 	}
-	return nil, Damaged("%s does not hold entries %d to %d of their log", f.Name, c.After.Index+1, c.Through.Index)
+	return a.Unpack(f.Name, c, packed)
+}
+
+// FetchChunk reads only a chunk's bytes of a segment, for [Archive.Unpack].
+func (a *Archive) FetchChunk(ctx context.Context, segment string, c Chunk) ([]byte, error) {
+	if c.Offset < 0 || c.Bytes < 1 || c.Bytes > maxUnpacked {
+		return nil, nil
+	}
+	return checked(segment, func() ([]byte, error) {
+		return a.store.GetRange(ctx, segment, int64(c.Offset), int64(c.Bytes))
+	})
+}
+
+// Unpack returns a chunk's entries, if the bytes are those.
+func (a *Archive) Unpack(segment string, c Chunk, packed []byte) (replication.Run, error) {
+	run, err := a.decoder.DecodeAll(packed, nil)
+	if err == nil && replication.Run(run).Leads(c.After, c.Through) {
+		return run, nil
+	}
+	return nil, Damaged("%s does not hold entries %d to %d of their log", segment, c.After.Index+1, c.Through.Index)
 }

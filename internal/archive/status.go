@@ -20,7 +20,9 @@ type Status struct {
 	OldestData time.Time `json:"oldest_data"`
 	Shards     int       `json:"shards"`
 	Trouble    string    `json:"trouble,omitempty"`
-	Successor  string    `json:"successor,omitempty"` // if it has been sealed
+	// These are set if it has been sealed.
+	Successor string `json:"successor,omitempty"`
+	SealedCut Cut    `json:"sealed_cut,omitzero"`
 }
 
 // Status reads a few records.
@@ -34,7 +36,7 @@ func (a *Archive) Status(ctx context.Context) (Status, error) {
 		NewestCut: r.Cut, Shards: len(r.Generations), Trouble: r.Trouble,
 	}
 	if r.Seal != nil {
-		s.Successor = r.Seal.Successor.String()
+		s.Successor, s.SealedCut = r.Seal.Successor.String(), r.Seal.Cut
 	}
 	if s.OldestData, err = a.OldestData(ctx, r); err == nil && r.Cut.Record != 0 {
 		s.OldestCut, err = a.OldestCut(ctx)

@@ -6,11 +6,14 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/api"
 )
 
-// Archive starts and stops the cluster's archive. Its errors are [*api.Error].
+// Archive starts and stops the cluster's archive, and promotes a standby. Its errors are [*api.Error].
 type Archive interface {
 	Start(context.Context, api.StartArchive) (api.Archiving, error)
 	// Stop returns the setting that it has ended, which is zero if there was none.
-	Stop(context.Context) (api.Archiving, error)
+	Stop(context.Context, api.StopArchive) (api.Archiving, error)
+	Standby(context.Context) (api.StandbyStatus, error)
+	// Promote returns once the archive is sealed, with the seal's cut.
+	Promote(context.Context, api.Promote) (api.CutTimes, error)
 }
 
 // startArchive serves POST /v1/archive/start.
@@ -34,15 +37,46 @@ func startArchive(archive Archive) func(*exchange) error {
 // stopArchive serves POST /v1/archive/stop.
 func stopArchive(archive Archive) func(*exchange) error {
 	return func(x *exchange) error {
-		if err := x.readOrder(new(struct{}), `{}`); err != nil {
+		var request api.StopArchive
+		if err := x.readOrder(&request, `{"revive": false}`); err != nil {
 			return err
 		}
 		ctx, cancel := x.workContext()
 		defer cancel()
-		stopped, err := archive.Stop(ctx)
+		stopped, err := archive.Stop(ctx, request)
 		if err != nil {
 			return err
 		}
 		return x.respond(stopped)
+	}
+}
+
+// showStandby serves GET /v1/standby.
+func showStandby(archive Archive) func(*exchange) error {
+	return func(x *exchange) error {
+		ctx, cancel := x.workContext()
+		defer cancel()
+		status, err := archive.Standby(ctx)
+		if err != nil {
+			return err
+		}
+		return x.respond(status)
+	}
+}
+
+// promoteStandby serves POST /v1/standby/promote.
+func promoteStandby(archive Archive) func(*exchange) error {
+	return func(x *exchange) error {
+		var request api.Promote
+		if err := x.readOrder(&request, `{"primary_is_down": true, "at_ms": N, "release_calls": false}`); err != nil {
+			return err
+		}
+		ctx, cancel := x.workContext()
+		defer cancel()
+		sealed, err := archive.Promote(ctx, request)
+		if err != nil {
+			return err
+		}
+		return x.respond(sealed)
 	}
 }

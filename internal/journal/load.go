@@ -38,7 +38,7 @@ func Load(ctx context.Context, log Log, l api.Cargo) error {
 // Begun implements [replication.Beginner]. Loads come in the order of their rows' kinds, so only a fence shows that none is missing.
 func (Machine) Begun(meta []byte, unapplied [][]byte) bool {
 	var m pb.Meta
-	return m.UnmarshalVT(meta) == nil && m.Token != 0 || slices.ContainsFunc(unapplied, func(command []byte) bool {
+	return m.UnmarshalVT(meta) == nil && hosted(&m) || slices.ContainsFunc(unapplied, func(command []byte) bool {
 		var e pb.Entry
 		return e.UnmarshalVTUnsafe(command) == nil && e.Fence != nil
 	})

@@ -33,6 +33,8 @@ type Machine struct {
 	Cuts *Cuts
 	// Checker, unless nil, is told which actors change.
 	Checker *IndexChecker
+
+	stopsAt uint64 // unless zero, a backup epoch that the shard must not enter: see standby.go
 }
 
 // Verdict is what [Machine] made of an entry.
@@ -57,6 +59,9 @@ func (Machine) Spans(d replication.Descriptor) []replication.Span {
 
 // Apply implements [replication.Machine]. Its result is a *[Verdict].
 func (m Machine) Apply(tx *replication.Tx, command []byte) (any, error) {
+	if isFollowStep(command) {
+		return m.follow(tx, command)
+	}
 	var e pb.Entry
 	v := &Verdict{Meta: new(pb.Meta), began: time.Now()}
 	a, _ := tx.Cache.(*appender)
@@ -72,6 +77,7 @@ func (m Machine) Apply(tx *replication.Tx, command []byte) (any, error) {
 	a.surveys = m.Checker.following(tx, &e)
 	switch {
 	case e.Fence != nil:
+		endFollowing(v.Meta, e.Fence)
 		beginScans(v.Meta, e.Fence)
 		if e.Fence.KeepsIds && v.Meta.Token == 0 && v.Meta.Restored == nil { // it has no rows, and no earlier version will write any
 			v.Meta.Padding, v.Meta.BornSwept = pb.Padding_NO_ID_PADDED, e.Fence.Sweeps
@@ -88,6 +94,9 @@ func (m Machine) Apply(tx *replication.Tx, command []byte) (any, error) {
 		return v, nil
 	case e.Headless != v.Meta.Headless: // an aside is lost, which its actor's head cannot show
 		v.Rejected = ErrPosition
+		return v, nil
+	case m.stopsAt != 0 && e.BackupEpoch >= m.stopsAt:
+		v.Rejected = errAtCut
 		return v, nil
 	default:
 		if e.BackupEpoch > v.Meta.BackupEpoch && m.Cuts != nil && scanned(v.Meta, tx.Descriptor.Epoch) {

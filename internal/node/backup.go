@@ -60,12 +60,16 @@ func (b *backups) Hold(holder string, h api.Hold) (api.Held, error) {
 }
 
 func originOf(t *placement.Table) api.Origin {
-	return api.Origin{
+	o := api.Origin{
 		Schemas: t.Schemas.Record, Cluster: t.Cluster.String(), ClusterVersion: max(t.ClusterVersion, journal.Baseline),
 		Lineage: uint64(t.Lineage()), HoldDatesMs: t.HoldDates(), ServiceHolds: t.ServiceHolds,
 		RetentionMs: cmp.Or(t.RetentionSet, t.Retention).Milliseconds(), LeastRetentionMs: t.LeastRetention.Milliseconds(),
 		AllBreaksDated: t.ClusterVersion >= placement.DatedBackupsVersion && t.AllBreaksDated(),
 	}
+	if t.RetentionSet != 0 {
+		o.FirstRetentionMs = t.Retention.Milliseconds()
+	}
+	return o
 }
 
 func (b *backups) ReadCut(p api.CutPage) (api.Rows, error) {
@@ -101,7 +105,7 @@ func (b *backups) restores(backup string) error {
 	switch t := b.directory.Table(); {
 	case t == nil:
 		return b.unavailable(b.directory.Waiting())
-	case t.Backup != backup || backup == "":
+	case t.Backup != backup || backup == "" || t.StandsBy():
 		return api.Errorf(api.CodeConflict, "cluster %v was not founded to restore backup %.100q; restore into nodes with empty data folders", t.Cluster, backup)
 	}
 	return nil

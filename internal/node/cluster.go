@@ -11,11 +11,18 @@ import (
 // answering returns nil if this node may answer clients, and otherwise why not.
 // A node that is leaving or stalled may: it passes requests on.
 func (l *life) answering() *api.Error {
+	if err := l.inTouch(); err != nil {
+		return err
+	} else if why := closedReason(l.directory.Table(), l.archive.Successor()); why != "" {
+		return l.unavailable(why)
+	}
+	return nil
+}
+
+// inTouch is answering, whether or not the cluster is open.
+func (l *life) inTouch() *api.Error {
 	active := l.active.Load()
 	if active && l.members.InMajority() {
-		if l.directory.Table().Restoring {
-			return l.unavailable("the cluster is being restored from a backup; if `keelhaul restore` was interrupted, run it again")
-		}
 		return nil
 	}
 	if why := l.directory.Waiting(); why != "" {
@@ -55,6 +62,8 @@ func (c cluster) Ready() *api.Error {
 		return l.unavailable(*unsure)
 	case !l.gate.Open():
 		return l.unavailable(unregisteredReason)
+	case !l.archive.MayHost():
+		return l.unavailable(unsealedReason)
 	case !l.warm.Load():
 		return l.unavailable("the shards are finding their hosts")
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/archive/shipping"
+	"github.com/keelhaul/keelhaul/internal/archive/standby"
 	"github.com/keelhaul/keelhaul/internal/base/env"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/cluster/directory"
@@ -57,6 +58,7 @@ type life struct {
 	tracer     *tracing.Tracer // nil unless there is a collector
 	backups    *backups
 	archive    *shipping.Agent
+	standby    *standby.Agent
 	api        *gateway.Gateway
 
 	wired  atomic.Bool    // gossip may call into the other parts
@@ -169,7 +171,7 @@ func begin(cfg Config) (*life, error) {
 		ParkAfter:    cfg.ParkAfter,
 		Eager:        cfg.Eager,
 	})
-	l.archive = newArchiveAgent(l)
+	l.archive, l.standby = newArchiveAgent(l), newStandbyAgent(l, release)
 	l.store = replication.New(replication.Config{
 		Env: e, Disk: d, Transport: l.transport, Observer: cfg.Observer, BusyRate: cfg.BusyRate,
 		Gone:      l.gone,
@@ -196,7 +198,7 @@ func begin(cfg Config) (*life, error) {
 		Stored:     l.router,
 		Hosting:    l.router.Hosting,
 		Speaks:     l.router.Speaks,
-		Archive:    archiving{l.archive, l.answering},
+		Archive:    archiving{l.archive, l.standby, l.answering, l.inTouch},
 		Monitor:    l.monitor, Backups: l.backups, Keys: cfg.gatewayKeys(), Hosts: cfg.apiHosts(), Origins: cfg.apiOrigins(), Queue: l.queue, Self: d.Node(),
 		Memory: admission.NewBudget(memory.share(requestsShare)), Watchers: cfg.maxWatchers(),
 		Retention: l.retention,
@@ -234,6 +236,8 @@ func (l *life) live(ctx context.Context) error {
 	l.chores.Go(func() { l.guard.Keep(living) })
 	l.chores.Go(func() { l.watchReach(living) })
 	l.chores.Go(func() { l.checkIndexes(living) })
+	l.chores.Go(func() { l.archive.Watch(living) })
+	l.chores.Go(func() { l.standby.Run(living) })
 	l.chores.Go(func() { l.host.Outcomes.Keep(living) })
 	moved := make(chan error, 1)
 	go func() {
@@ -352,6 +356,7 @@ func (l *life) lead(lead *replication.Lead) {
 		})
 	}
 	both.Go(func() { l.archive.Lead(lead) })
+	both.Go(func() { l.standby.Lead(lead) })
 	l.directory.Lead(lead)
 }
 

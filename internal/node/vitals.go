@@ -39,7 +39,7 @@ func (l *life) newMonitor() *vitals.Monitor {
 		Status: view.Status, Table: l.directory.Table, Alive: l.alive, Handlers: l.host.Outcomes.Report,
 		Describe: func(r *api.Report) {
 			r.Version, r.Waiting, r.Stalled, r.Crashes = cfg.Version, "", l.stalls.list(), l.guard.Crashes()
-			r.Build, r.Archive = cfg.build(), l.archive.Report()
+			r.Build, r.Archive, r.Standby = cfg.build(), l.archive.Report(), l.standby.Report()
 			l.unreadable.describe(r)
 			r.Overload, r.Undialled = l.queue.Overload(), l.undialled()
 			if err := view.Ready(); err != nil {

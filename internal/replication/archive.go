@@ -87,6 +87,42 @@ func (r Run) Commands() iter.Seq[[]byte] {
 	}
 }
 
+// A Step is one of a run's entries.
+type Step struct {
+	From, To Position
+	Command  []byte // for the [Machine]; nil if the entry changes no row
+}
+
+// Steps yields the entries of a run that follows a position. It ends with an error at one that it cannot read.
+func (r Run) Steps(after Position) iter.Seq2[Step, error] {
+	return func(yield func(Step, error) bool) {
+		for e := range r.entries {
+			command, err := machineCommand(e)
+			step := Step{after, after.then(e), command}
+			if !yield(step, err) || err != nil {
+				return
+			}
+			after = step.To
+		}
+	}
+}
+
+// machineCommand is nil for an entry that changes no row.
+func machineCommand(e *raftpb.Entry) ([]byte, error) {
+	if e.GetType() != raftpb.EntryNormal || len(e.Data) == 0 {
+		return nil, nil
+	}
+	var c pb.Command
+	if err := c.UnmarshalVTUnsafe(e.Data); err != nil {
+		return nil, err
+	}
+	switch c.Kind.(type) {
+	case *pb.Command_Machine, *pb.Command_Split, *pb.Command_Check:
+		return c.GetMachine(), nil
+	}
+	return nil, errors.New("an entry is of a kind that this version does not know")
+}
+
 // A Fork is a split in a log. If it took effect, the new shard's log begins with the sum of After.
 type Fork struct {
 	After Position    `json:"after"` // the entry before the split
@@ -261,25 +297,15 @@ func (r *Rerun) Apply(ctx context.Context, run Run, after Position, until uint64
 }
 
 func (r *Rerun) apply(ctx context.Context, e *raftpb.Entry) (stopped bool, err error) {
-	if e.GetType() != raftpb.EntryNormal || len(e.Data) == 0 {
-		return false, nil
-	}
-	var c pb.Command
-	if err := c.UnmarshalVTUnsafe(e.Data); err != nil {
+	command, err := machineCommand(e)
+	if command == nil {
 		return false, err
-	}
-	switch c.Kind.(type) {
-	case *pb.Command_Machine:
-	case *pb.Command_Split, *pb.Command_Check: // neither changes a row
-		return false, nil
-	default:
-		return false, errors.New("an entry is of a kind that this version does not know")
 	}
 	db := r.Disk.DB
 	tx := Tx{Read: db, Write: db.NewBatch(), Descriptor: &r.Descriptor, Meta: r.Meta}
 	tx.Cache, tx.CacheBytes = r.cache, rerunCacheBytes
 	defer tx.Write.Close()
-	if _, err := r.Machine.Apply(&tx, c.GetMachine()); err != nil {
+	if _, err := r.Machine.Apply(&tx, command); err != nil {
 		return false, err
 	}
 	if r.StopsAt(tx.Meta) {

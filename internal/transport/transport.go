@@ -62,6 +62,7 @@ const (
 	KindCallRate  // from cluster version 13
 
 	KindArchive Kind = 30
+	KindStandby Kind = 31
 )
 
 // droppable reports whether a kind's calls and answers count against [Config.Memory]. The

@@ -74,13 +74,18 @@ func (b *Bucket) Create(_ context.Context, name string, data []byte) error {
 
 func (b *Bucket) Probe(context.Context) error { return nil }
 
-func (b *Bucket) Get(_ context.Context, name string, limit int64) ([]byte, error) {
+func (b *Bucket) Get(ctx context.Context, name string, limit int64) ([]byte, error) {
+	return b.GetRange(ctx, name, 0, limit)
+}
+
+func (b *Bucket) GetRange(_ context.Context, name string, offset, limit int64) ([]byte, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	data, found := b.files[name]
 	if !found {
 		return nil, fs.ErrNotExist
 	}
+	data = data[min(offset, int64(len(data))):]
 	return bytes.Clone(data[:min(limit, int64(len(data)))]), nil
 }
 
@@ -158,10 +163,14 @@ func (r remote) Create(ctx context.Context, name string, data []byte) error {
 func (r remote) Probe(ctx context.Context) error { return r.do(ctx, func() error { return nil }) }
 
 func (r remote) Get(ctx context.Context, name string, limit int64) ([]byte, error) {
+	return r.GetRange(ctx, name, 0, limit)
+}
+
+func (r remote) GetRange(ctx context.Context, name string, offset, limit int64) ([]byte, error) {
 	if err := r.Probe(ctx); err != nil {
 		return nil, err
 	}
-	return r.bucket.Get(ctx, name, limit)
+	return r.bucket.GetRange(ctx, name, offset, limit)
 }
 
 func (r remote) List(ctx context.Context, dir string) ([]string, error) {

@@ -9,8 +9,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
-	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/archive"
 	"github.com/keelhaul/keelhaul/internal/base/api"
@@ -48,7 +46,7 @@ const debtMemory = 256 << 20
 
 // Cut rebuilds the cut that a record has made, on an empty disk. The shards can be read while that is open.
 func Cut(ctx context.Context, a *archive.Archive, r *archive.Record, scratch *disk.Disk, o Options) ([]Shard, error) {
-	if err := checkWhole(r); err != nil {
+	if err := r.CheckWhole(); err != nil {
 		return nil, err
 	}
 	shards := make([]*shard, len(r.Generations))
@@ -70,20 +68,6 @@ func Cut(ctx context.Context, a *archive.Archive, r *archive.Record, scratch *di
 		cut[i].Cut, cut[i].Page = s.Cut()
 	}
 	return cut, nil
-}
-
-func checkWhole(r *archive.Record) error {
-	var next ident.Slice
-	for _, g := range r.Generations {
-		if g.Start != next || g.End <= g.Start || g.Source == nil || g.Source.Base.Epoch >= r.Cut.Epoch {
-			break
-		}
-		next = g.End
-	}
-	if next != ident.Slices || r.Generations[len(r.Generations)-1].Start >= next {
-		return archive.Damaged("record %d does not describe a whole cluster", r.Number)
-	}
-	return nil
 }
 
 func load(ctx context.Context, a *archive.Archive, g archive.Generation, epoch uint64, scratch *disk.Disk,
@@ -111,9 +95,8 @@ func load(ctx context.Context, a *archive.Archive, g archive.Generation, epoch u
 	}
 	add(1, 0)
 	of := replication.Descriptor{Shard: g.Shard, Range: g.Range(), Epoch: g.Recoveries}
-	own := archive.Parent{Generation: g.ID, Until: replication.Position{Index: math.MaxUint64}}
 	s := &shard{Rebuilt: journal.Rebuild(scratch, of, base.At, contents.Meta, epoch), number: g.Shard}
-	s.logs = append(slices.Clone(g.Source.Parents), own)
+	s.logs = g.Logs()
 	s.passSplits()
 	return s, nil
 }

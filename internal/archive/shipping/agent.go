@@ -11,7 +11,7 @@
 // No turn waits for any of it. If the store is away, the logs are kept for as long as the disks
 // have room. A shard whose log could not be kept begins a new generation, with a new base.
 //
-// draft.go has the recorder's decisions, and shipper.go a node's part.
+// draft.go has the recorder's decisions, and shipper.go a node's part. sentry.go stops a cluster that has a successor.
 package shipping
 
 import (
@@ -71,6 +71,7 @@ type Agent struct {
 	keeper  keeper
 	shipper *shipper
 	news    *newsboard
+	sentry  *sentry
 
 	ctx     context.Context
 	stop    context.CancelFunc
@@ -85,6 +86,8 @@ func New(c Config) *Agent {
 	a.shipper = &shipper{
 		Config: c, bases: newBases(c), busy: make(chan struct{}, 1), leads: map[ident.Shard]*replication.Lead{},
 	}
+	a.sentry = &sentry{Config: c, place: a.place, call: a.call, born: time.Now()}
+	a.sentry.warning.Interval = time.Minute
 	a.ctx, a.stop = context.WithCancel(context.Background())
 	c.Transport.HandleCall(transport.KindArchive, a.handle)
 	a.registerMetrics()
@@ -109,6 +112,15 @@ func (a *Agent) settings() api.Archiving {
 
 // Archived is for [replication.Config].
 func (a *Agent) Archived(shard ident.Shard) uint64 { return a.keeper.archived(a.settings(), shard) }
+
+// Watch looks out for a seal until ctx ends.
+func (a *Agent) Watch(ctx context.Context) { a.sentry.run(ctx) }
+
+// MayHost is false while the archive has a seal, or may have got one while this node was down.
+func (a *Agent) MayHost() bool { return a.sentry.mayHost(a.settings()) }
+
+// Successor is the standby that has sealed the archive, if one is known to have.
+func (a *Agent) Successor() string { return a.sentry.successor(a.settings()) }
 
 // Report is nil if there is no archive.
 func (a *Agent) Report() *api.ArchiveReport {
@@ -145,7 +157,7 @@ func (a *Agent) Start(ctx context.Context, asked api.StartArchive) (api.Archivin
 		return next, api.Errorf(api.CodeConflict, "an archive needs cluster version %d, and this is at %d; "+
 			"upgrade every node", journal.ArchiveVersion, t.ClusterVersion)
 	}
-	if err := t.Archive.MayBecome(next.Place); err != nil {
+	if err := cmp.Or(a.sentry.refusal(t.Archive), t.Archive.MayBecome(next.Place)); err != nil {
 		return next, err
 	}
 	if err := a.prepare(ctx, next, t); err != nil {
@@ -170,10 +182,13 @@ func (a *Agent) prepare(ctx context.Context, settings api.Archiving, t *placemen
 }
 
 // Stop ends the archiving, and leaves the archive as it is. It returns the setting that there was.
-func (a *Agent) Stop(ctx context.Context) (api.Archiving, error) {
+func (a *Agent) Stop(ctx context.Context, asked api.StopArchive) (api.Archiving, error) {
 	t := a.cfg.Table()
 	if t.ClusterVersion < journal.ArchiveVersion {
 		return api.Archiving{}, nil
+	}
+	if err := a.sentry.refusal(t.Archive); err != nil && !asked.Revive {
+		return api.Archiving{}, err
 	}
 	return t.Archive, a.cfg.Configure(ctx, api.Archiving{})
 }
@@ -252,6 +267,9 @@ func (a *Agent) serve(ask request) (answer, error) {
 	if settings.Mark != ask.Mark || !settings.On() {
 		return answer{}, errOtherSettings
 	}
+	if ask.AsksLeave {
+		return answer{MayHost: a.sentry.mayHost(settings)}, nil
+	}
 	if len(ask.Orders) > 0 {
 		ctx, cancel := context.WithTimeout(a.ctx, shipTimeout)
 		defer cancel()
@@ -262,6 +280,7 @@ func (a *Agent) serve(ask request) (answer, error) {
 		return a.shipper.ship(ctx, there, ask), nil
 	}
 	if n := ask.News; n != nil {
+		a.sentry.foundNoSeal(settings)
 		a.keeper.hear(settings, n.Shipped)
 		if n.HasCut {
 			a.news.noteCut(time.Duration(n.CutAgeMs) * time.Millisecond)

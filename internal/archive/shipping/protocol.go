@@ -12,6 +12,8 @@ type request struct {
 	Mark    string // of the recorder's settings
 
 	News *news `json:",omitempty"`
+	// AsksLeave comes from any node that has just started, and cannot reach the archive: see [sentry].
+	AsksLeave bool `json:",omitempty"`
 
 	// Without news or orders, each shard that the node leads is to enter Epoch, and say how it stands. Zero only asks.
 	Epoch      uint64
@@ -33,6 +35,7 @@ type answer struct {
 	Segments  []archive.Segment
 	Results   []result
 	Trouble   string
+	MayHost   bool `json:",omitempty"`
 }
 
 // standing is a shard as its leader has it, after a majority has confirmed that it leads.

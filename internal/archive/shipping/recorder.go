@@ -55,7 +55,7 @@ func (r *recorder) run(ctx context.Context) {
 		changed, began := r.Changed(), time.Now()
 		settings := r.Table().Archive
 		next := (<-chan time.Time)(nil)
-		if settings.On() {
+		if settings.On() && settings.Successor == "" {
 			trouble := r.round(ctx, settings)
 			if ctx.Err() == nil {
 				r.news.noteTrouble(trouble)

@@ -70,6 +70,14 @@ type Archiving struct {
 	// Mark names a file that the latest start has left in the place. A node that does not see it is looking elsewhere.
 	Mark      string `json:"mark,omitempty"`
 	StartedMs int64  `json:"started_ms,omitempty"`
+	// Successor is the standby that has sealed the archive. The cluster then hosts nothing.
+	Successor string `json:"successor,omitempty"`
+}
+
+// StopArchive asks a cluster to stop archiving itself.
+type StopArchive struct {
+	// Revive has it do so even if it has a successor, and so work again beside that.
+	Revive bool `json:"revive,omitempty"`
 }
 
 // On reports whether the cluster is being archived.

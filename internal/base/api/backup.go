@@ -53,6 +53,8 @@ type Origin struct {
 	ServiceHolds ServiceHolds `json:"service_holds,omitempty"`
 	// LeastRetentionMs is the least that RetentionMs has been, if that was ever changed.
 	LeastRetentionMs int64 `json:"least_retention_ms,omitempty"`
+	// FirstRetentionMs is what it was at the founding, if so. A standby counts its eras by that, as the primary does.
+	FirstRetentionMs int64 `json:"first_retention_ms,omitempty"`
 }
 
 // Cut is a shard as it stood just before it entered a backup epoch. Equal cuts of
@@ -93,6 +95,8 @@ type Restore struct {
 	AllBreaksDated   bool         `json:"all_breaks_dated,omitempty"`
 	ServiceHolds     ServiceHolds `json:"service_holds,omitempty"`      // likewise
 	LeastRetentionMs int64        `json:"least_retention_ms,omitempty"` // likewise
+	// Standby has the cluster follow an archive, in place of being given rows.
+	Standby Standby `json:"standby,omitzero"`
 }
 
 // LineageVersion is the first cluster version whose keys are made from a lineage.

@@ -72,6 +72,9 @@ type Cluster struct {
 	// Restoring, its rows are still being loaded.
 	Backup    string `json:"backup,omitempty"`
 	Restoring bool   `json:"restoring,omitempty"`
+	// StandbyOf is the archive that it follows while it is Restoring. Successor is the standby that has replaced it.
+	StandbyOf string `json:"standby_of,omitempty"`
+	Successor string `json:"successor,omitempty"`
 	// Sweeping says that values which an earlier release stored may not all have been looked at yet.
 	Sweeping bool `json:"sweeping,omitempty"`
 	// CallsHeld is the id of the hold that follows a restore or a recovery, until an operator has released it.

@@ -57,6 +57,8 @@ type Report struct {
 	Expiries Expiries    `json:"expiries,omitzero"`
 	// Archive is set while the cluster is being archived.
 	Archive *ArchiveReport `json:"archive,omitempty"`
+	// Standby is set while it follows another's archive.
+	Standby *StandbyReport `json:"standby,omitempty"`
 
 	// Unreadable is what it hosts and its build cannot read. Suspects says that by the record of schemas
 	// there may be such values, and Surveying that it is still looking for them.

@@ -18,11 +18,14 @@ func (d *Directory) SetArchiving(ctx context.Context, a api.Archiving) error {
 
 func setArchiving(t *placement.Table, asked *pb.Archiving) (rows placement.Rows, _ error) {
 	old, next := t.Archive, decodeArchiving(asked)
+	if next.Successor != "" && next.StartedMs != old.StartedMs { // a late report, of an archive that has been stopped
+		return rows, nil
+	}
 	if old.On() && next.On() {
 		if err := old.MayBecome(next.Place); err != nil {
 			return rows, err
 		}
-		next.StartedMs = old.StartedMs
+		next.StartedMs, next.Successor = old.StartedMs, cmp.Or(old.Successor, next.Successor)
 	}
 	if next != old {
 		rows.Settings = new(t.Settings)
@@ -36,7 +39,7 @@ func encodeArchiving(a api.Archiving) *pb.Archiving {
 		return nil
 	}
 	return &pb.Archiving{
-		Place: a.Place, Mark: a.Mark, StartedMs: a.StartedMs,
+		Place: a.Place, Mark: a.Mark, StartedMs: a.StartedMs, Successor: a.Successor,
 		KeepMs: a.KeepMs, BaseEveryMs: a.BaseEveryMs, CutEveryMs: a.CutEveryMs,
 	}
 }
@@ -46,7 +49,7 @@ func decodeArchiving(a *pb.Archiving) api.Archiving {
 		return api.Archiving{}
 	}
 	return api.Archiving{
-		Place: a.Place, Mark: a.Mark, StartedMs: a.StartedMs,
+		Place: a.Place, Mark: a.Mark, StartedMs: a.StartedMs, Successor: a.Successor,
 		ArchiveSchedule: api.ArchiveSchedule{KeepMs: a.KeepMs, BaseEveryMs: a.BaseEveryMs, CutEveryMs: a.CutEveryMs},
 	}
 }

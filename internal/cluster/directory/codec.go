@@ -39,7 +39,7 @@ func encodeRows(rows placement.Rows) *pb.Update {
 			Ancestors: encodeHistories(s.Descent.Ancestors), Rivals: encodeHistories(s.Descent.Rivals),
 			ServiceHolds:   encodeServiceHolds(s.ServiceHolds),
 			RetentionSetMs: s.RetentionSet.Milliseconds(), LeastRetentionMs: s.LeastRetention.Milliseconds(),
-			Archive: encodeArchiving(s.Archive),
+			Archive: encodeArchiving(s.Archive), Standby: encodeStandby(s.Standby),
 		}
 	}
 	if s := rows.Schemas; s != nil {
@@ -62,6 +62,7 @@ func decodeRows(u *pb.Update) placement.Rows {
 			RetentionSet:   time.Duration(s.RetentionSetMs) * time.Millisecond,
 			LeastRetention: time.Duration(s.LeastRetentionMs) * time.Millisecond,
 			Archive:        decodeArchiving(s.Archive),
+			Standby:        decodeStandby(s.Standby),
 			Descent: placement.Descent{
 				Ancestors: decodeHistories(s.Ancestors), Rivals: decodeHistories(s.Rivals), FoundedAt: s.FoundedAt, TokenFloor: ident.Token(s.TokenFloor),
 			},

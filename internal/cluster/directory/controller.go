@@ -338,6 +338,9 @@ func (c *controller) serve(ctx context.Context, from ident.Node, request *pb.Req
 		})
 	case *pb.Request_Archive:
 		return c.submit(ctx, func(t *placement.Table) (placement.Rows, error) { return setArchiving(t, r.Archive) })
+	case *pb.Request_Mirror:
+		now, _ := c.members.Time()
+		return c.submit(ctx, func(t *placement.Table) (placement.Rows, error) { return mirror(t, r.Mirror, now) })
 	case *pb.Request_ReleaseCalls, *pb.Request_SettleCalls, *pb.Request_SettleAllLosses:
 		now, _ := c.members.Time()
 		return c.submit(ctx, func(t *placement.Table) (placement.Rows, error) { return releaseCalls(t, request, now) })

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -84,9 +85,10 @@ func (d *Directory) Init(ctx context.Context, request api.Init) error {
 			charter.HoldDates = []int64{0}
 		}
 		charter.Schemas = gate.Restored(charter.Schemas, r.ClusterVersion)
-		if err := d.canRestore(r); err != nil {
+		if err := cmp.Or(d.canRestore(r), checkStandby(r)); err != nil {
 			return err
 		}
+		charter.Standby = r.Standby
 		charter.Backup, charter.Epoch, charter.Ancestor = r.Backup, r.Recoveries, ancestorOf(r)
 		var err error
 		if charter.TokenFloor, err = floorAfter(r, d.Env.Now()); err != nil {

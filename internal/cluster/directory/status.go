@@ -39,6 +39,10 @@ func (d *Directory) Status() api.Cluster {
 	status.History, status.MetHistories = t.History.String(), d.greeter.met()
 	status.Backup, _, _ = strings.Cut(t.Backup, api.AttemptMark)
 	status.Attempt, status.Restoring, status.Sweeping = t.Backup, t.Restoring, !t.Swept()
+	if t.StandsBy() {
+		status.StandbyOf = t.Standby.Place
+	}
+	status.Successor = t.Archive.Successor
 	status.CallsHeld, status.BreaksMs, status.Lineage = t.Hold(), t.Breaks(), t.Lineage().String()
 	status.CallsUnsettled, status.EarlierLosses = t.Unsettled(), t.HasEarlierLosses()
 	status.AllBreaksDated, status.HeldServices = t.AllBreaksDated(), t.ServiceHolds.InForce()

@@ -67,6 +67,7 @@ type Charter struct {
 
 	History            ident.History
 	DisksNeverRestored bool
+	Standby            api.Standby // its edges take the place of Shards
 }
 
 // Check reports what is wrong with the charter, if anything.
@@ -91,7 +92,7 @@ func Found(cluster ident.Cluster, clusterVersion uint32, founders []Member, c Ch
 	if err != nil {
 		return nil, err
 	}
-	shards := cmp.Or(c.Shards, DefaultShards(len(members)))
+	shards := cmp.Or(len(c.Standby.Edges), c.Shards, DefaultShards(len(members)))
 	perNode := 4
 	if c.Shards != 0 {
 		perNode = min(perNode, shards/len(members))
@@ -111,6 +112,7 @@ func Found(cluster ident.Cluster, clusterVersion uint32, founders []Member, c Ch
 		CallsReleased:  c.firstRelease(),
 		Ancestor:       c.Ancestor,
 		ServiceHolds:   c.ServiceHolds,
+		Standby:        c.Standby,
 
 		DisksNeverRestored: c.DisksNeverRestored,
 		Descent:            Descent{TokenFloor: c.TokenFloor},
@@ -179,7 +181,12 @@ func deal(t *Table, peers int, epoch uint32) []Shard {
 		}
 		return n
 	}
-	edge := func(i int) ident.Slice { return ident.Slice(i * ident.Slices / t.Pieces) }
+	edge := func(i int) ident.Slice {
+		if i < len(t.Standby.Edges) {
+			return t.Standby.Edges[i]
+		}
+		return ident.Slice(i * ident.Slices / t.Pieces)
+	}
 	for _, h := range l.hands(sets, size, t.Pieces) {
 		set := h.set
 		for _, i := range h.pieces {

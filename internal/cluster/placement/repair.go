@@ -257,7 +257,8 @@ func (p *planner) split() {
 	}
 	begun := count(p.shards, splitting)
 	for _, s := range p.shards {
-		if begun < maxSplits && !busy(s) && s.Range.End-s.Range.Start > widest {
+		tooWide := s.Range.End-s.Range.Start > widest || p.settings.Standby.Divides(s.Range)
+		if begun < maxSplits && !busy(s) && tooWide {
 			last++
 			begun++
 			if recovered {

@@ -92,6 +92,7 @@ type Settings struct {
 	Descent Descent // of History
 
 	Archive api.Archiving // zero unless the shards' logs are being archived
+	Standby api.Standby   // zero unless the cluster was founded to follow an archive
 
 	Stamp uint64 // the table version that last changed this row
 }
@@ -100,6 +101,9 @@ type Settings struct {
 func (s Settings) Retentions() (now, least time.Duration) {
 	return cmp.Or(s.RetentionSet, s.Retention), cmp.Or(s.LeastRetention, s.Retention)
 }
+
+// StandsBy reports whether the cluster follows an archive, and has not been promoted. It is then Restoring.
+func (s Settings) StandsBy() bool { return s.Restoring && s.Standby.Place != "" }
 
 // Lineage is shared by a cluster and all that are restored from it.
 func (s Settings) Lineage() ident.Cluster { return cmp.Or(s.Ancestor, s.Cluster) }

@@ -241,7 +241,7 @@ func (x Catalog_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Catalog_Stage.Descriptor instead.
 func (Catalog_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{15, 0}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{18, 0}
 }
 
 type Scan_Stage int32
@@ -296,7 +296,7 @@ func (x Scan_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Scan_Stage.Descriptor instead.
 func (Scan_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{31, 0}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{34, 0}
 }
 
 type Forgotten_Kind int32
@@ -345,7 +345,7 @@ func (x Forgotten_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Forgotten_Kind.Descriptor instead.
 func (Forgotten_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{34, 0}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{37, 0}
 }
 
 type ScanQuestion_For int32
@@ -421,7 +421,7 @@ func (x ScanQuestion_For) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ScanQuestion_For.Descriptor instead.
 func (ScanQuestion_For) EnumDescriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{39, 0}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{42, 0}
 }
 
 // Entry is one Raft command: a fence, a load, or appends under the token of one.
@@ -447,6 +447,7 @@ type Entry struct {
 	MarksErasures bool        `protobuf:"varint,21,opt,name=marks_erasures,json=marksErasures,proto3" json:"marks_erasures,omitempty"` // sets Meta.erasures_marked_from, unless it is set; from cluster version 13
 	Spells        []*Spell    `protobuf:"bytes,440,rep,name=spells,proto3" json:"spells,omitempty"`                                    // replace those of Meta; from cluster version 13
 	Load          *Load       `protobuf:"bytes,20,opt,name=load,proto3" json:"load,omitempty"`
+	Follow        *FollowStep `protobuf:"bytes,520,opt,name=follow,proto3" json:"follow,omitempty"` // alone; from cluster version 13
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -614,6 +615,294 @@ func (x *Entry) GetLoad() *Load {
 	return nil
 }
 
+func (x *Entry) GetFollow() *FollowStep {
+	if x != nil {
+		return x.Follow
+	}
+	return nil
+}
+
+// FollowStep takes a standby's shard towards a cut of another cluster. Without an order it only asks for the Meta.
+type FollowStep struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Order uint64                 `protobuf:"varint,1,opt,name=order,proto3" json:"order,omitempty"` // of the cut: see Following
+	Epoch uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"` // the cut is before this backup epoch
+	CutMs int64                  `protobuf:"varint,3,opt,name=cut_ms,json=cutMs,proto3" json:"cut_ms,omitempty"`
+	// An entry of the other cluster, and the places in its log that it leads from and to.
+	Command []byte    `protobuf:"bytes,4,opt,name=command,proto3" json:"command,omitempty"`
+	From    *LogPlace `protobuf:"bytes,5,opt,name=from,proto3" json:"from,omitempty"`
+	To      *LogPlace `protobuf:"bytes,6,opt,name=to,proto3" json:"to,omitempty"`
+	// Or else one step in loading a base. The first deletes all rows, and has the base's name, Meta and place (to).
+	BeginsBase    string `protobuf:"bytes,7,opt,name=begins_base,json=beginsBase,proto3" json:"begins_base,omitempty"`
+	Meta          []byte `protobuf:"bytes,8,opt,name=meta,proto3" json:"meta,omitempty"`
+	Rows          []byte `protobuf:"bytes,9,opt,name=rows,proto3" json:"rows,omitempty"` // an api.Rows
+	EndsPart      bool   `protobuf:"varint,10,opt,name=ends_part,json=endsPart,proto3" json:"ends_part,omitempty"`
+	EndsBase      bool   `protobuf:"varint,11,opt,name=ends_base,json=endsBase,proto3" json:"ends_base,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FollowStep) Reset() {
+	*x = FollowStep{}
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FollowStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FollowStep) ProtoMessage() {}
+
+func (x *FollowStep) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FollowStep.ProtoReflect.Descriptor instead.
+func (*FollowStep) Descriptor() ([]byte, []int) {
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *FollowStep) GetOrder() uint64 {
+	if x != nil {
+		return x.Order
+	}
+	return 0
+}
+
+func (x *FollowStep) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *FollowStep) GetCutMs() int64 {
+	if x != nil {
+		return x.CutMs
+	}
+	return 0
+}
+
+func (x *FollowStep) GetCommand() []byte {
+	if x != nil {
+		return x.Command
+	}
+	return nil
+}
+
+func (x *FollowStep) GetFrom() *LogPlace {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *FollowStep) GetTo() *LogPlace {
+	if x != nil {
+		return x.To
+	}
+	return nil
+}
+
+func (x *FollowStep) GetBeginsBase() string {
+	if x != nil {
+		return x.BeginsBase
+	}
+	return ""
+}
+
+func (x *FollowStep) GetMeta() []byte {
+	if x != nil {
+		return x.Meta
+	}
+	return nil
+}
+
+func (x *FollowStep) GetRows() []byte {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+func (x *FollowStep) GetEndsPart() bool {
+	if x != nil {
+		return x.EndsPart
+	}
+	return false
+}
+
+func (x *FollowStep) GetEndsBase() bool {
+	if x != nil {
+		return x.EndsBase
+	}
+	return false
+}
+
+// Following is how far a standby's shard has come.
+type Following struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Order         uint64                 `protobuf:"varint,1,opt,name=order,proto3" json:"order,omitempty"`              // the number of the archive's record that names the cut which it aims at
+	Reached       bool                   `protobuf:"varint,2,opt,name=reached,proto3" json:"reached,omitempty"`          // it is exactly at that cut
+	CutMs         int64                  `protobuf:"varint,3,opt,name=cut_ms,json=cutMs,proto3" json:"cut_ms,omitempty"` // the time of the last cut that these rows have reached
+	Place         *LogPlace              `protobuf:"bytes,4,opt,name=place,proto3" json:"place,omitempty"`
+	Base          string                 `protobuf:"bytes,5,opt,name=base,proto3" json:"base,omitempty"`    // while that is being loaded
+	Parts         uint32                 `protobuf:"varint,6,opt,name=parts,proto3" json:"parts,omitempty"` // of it that are whole
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Following) Reset() {
+	*x = Following{}
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Following) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Following) ProtoMessage() {}
+
+func (x *Following) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Following.ProtoReflect.Descriptor instead.
+func (*Following) Descriptor() ([]byte, []int) {
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Following) GetOrder() uint64 {
+	if x != nil {
+		return x.Order
+	}
+	return 0
+}
+
+func (x *Following) GetReached() bool {
+	if x != nil {
+		return x.Reached
+	}
+	return false
+}
+
+func (x *Following) GetCutMs() int64 {
+	if x != nil {
+		return x.CutMs
+	}
+	return 0
+}
+
+func (x *Following) GetPlace() *LogPlace {
+	if x != nil {
+		return x.Place
+	}
+	return nil
+}
+
+func (x *Following) GetBase() string {
+	if x != nil {
+		return x.Base
+	}
+	return ""
+}
+
+func (x *Following) GetParts() uint32 {
+	if x != nil {
+		return x.Parts
+	}
+	return 0
+}
+
+// LogPlace is a place in an archived log.
+type LogPlace struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Generation    uint64                 `protobuf:"fixed64,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Sum           uint64                 `protobuf:"fixed64,3,opt,name=sum,proto3" json:"sum,omitempty"`
+	Record        uint64                 `protobuf:"varint,4,opt,name=record,proto3" json:"record,omitempty"` // no earlier one has a later entry
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogPlace) Reset() {
+	*x = LogPlace{}
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogPlace) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogPlace) ProtoMessage() {}
+
+func (x *LogPlace) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogPlace.ProtoReflect.Descriptor instead.
+func (*LogPlace) Descriptor() ([]byte, []int) {
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *LogPlace) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *LogPlace) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *LogPlace) GetSum() uint64 {
+	if x != nil {
+		return x.Sum
+	}
+	return 0
+}
+
+func (x *LogPlace) GetRecord() uint64 {
+	if x != nil {
+		return x.Record
+	}
+	return 0
+}
+
 // Load puts rows from a backup into a shard that has never been fenced.
 type Load struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
@@ -627,7 +916,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[1]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -639,7 +928,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[1]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -652,7 +941,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{1}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Load) GetRows() []byte {
@@ -696,7 +985,7 @@ type SliceRow struct {
 
 func (x *SliceRow) Reset() {
 	*x = SliceRow{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[2]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -708,7 +997,7 @@ func (x *SliceRow) String() string {
 func (*SliceRow) ProtoMessage() {}
 
 func (x *SliceRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[2]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -721,7 +1010,7 @@ func (x *SliceRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SliceRow.ProtoReflect.Descriptor instead.
 func (*SliceRow) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{2}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SliceRow) GetKind() uint32 {
@@ -767,7 +1056,7 @@ type Redaction struct {
 
 func (x *Redaction) Reset() {
 	*x = Redaction{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[3]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -779,7 +1068,7 @@ func (x *Redaction) String() string {
 func (*Redaction) ProtoMessage() {}
 
 func (x *Redaction) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[3]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -792,7 +1081,7 @@ func (x *Redaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Redaction.ProtoReflect.Descriptor instead.
 func (*Redaction) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{3}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Redaction) GetActor() string {
@@ -847,7 +1136,7 @@ type TypeEra struct {
 
 func (x *TypeEra) Reset() {
 	*x = TypeEra{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[4]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -859,7 +1148,7 @@ func (x *TypeEra) String() string {
 func (*TypeEra) ProtoMessage() {}
 
 func (x *TypeEra) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[4]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -872,7 +1161,7 @@ func (x *TypeEra) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TypeEra.ProtoReflect.Descriptor instead.
 func (*TypeEra) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{4}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TypeEra) GetType() string {
@@ -902,7 +1191,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[5]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -914,7 +1203,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[5]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -927,7 +1216,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{5}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Fence) GetFeeds() []string {
@@ -991,7 +1280,7 @@ type Turn struct {
 
 func (x *Turn) Reset() {
 	*x = Turn{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[6]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1003,7 +1292,7 @@ func (x *Turn) String() string {
 func (*Turn) ProtoMessage() {}
 
 func (x *Turn) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[6]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1016,7 +1305,7 @@ func (x *Turn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Turn.ProtoReflect.Descriptor instead.
 func (*Turn) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{6}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Turn) GetActor() string {
@@ -1147,7 +1436,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[7]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1159,7 +1448,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[7]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1172,7 +1461,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{7}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Write) GetKind() uint32 {
@@ -1238,7 +1527,7 @@ type Trim struct {
 
 func (x *Trim) Reset() {
 	*x = Trim{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[8]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1250,7 +1539,7 @@ func (x *Trim) String() string {
 func (*Trim) ProtoMessage() {}
 
 func (x *Trim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[8]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1263,7 +1552,7 @@ func (x *Trim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trim.ProtoReflect.Descriptor instead.
 func (*Trim) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{8}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Trim) GetFrom() string {
@@ -1326,15 +1615,16 @@ type Meta struct {
 	WaiversFromMs uint64    `protobuf:"varint,12,opt,name=waivers_from_ms,json=waiversFromMs,proto3" json:"waivers_from_ms,omitempty"`
 	Restored      *Restored `protobuf:"bytes,20,opt,name=restored,proto3" json:"restored,omitempty"`
 	// Receipts of this token and later ones say if their turns erased. It is 0 until a host has noted it, from cluster version 13.
-	ErasuresMarkedFrom uint64   `protobuf:"varint,21,opt,name=erasures_marked_from,json=erasuresMarkedFrom,proto3" json:"erasures_marked_from,omitempty"`
-	Spells             []*Spell `protobuf:"bytes,440,rep,name=spells,proto3" json:"spells,omitempty"` // oldest first; none unless the retention has been changed
+	ErasuresMarkedFrom uint64     `protobuf:"varint,21,opt,name=erasures_marked_from,json=erasuresMarkedFrom,proto3" json:"erasures_marked_from,omitempty"`
+	Spells             []*Spell   `protobuf:"bytes,440,rep,name=spells,proto3" json:"spells,omitempty"`       // oldest first; none unless the retention has been changed
+	Following          *Following `protobuf:"bytes,520,opt,name=following,proto3" json:"following,omitempty"` // in a standby, whose other fields are the primary's; from cluster version 13
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Meta) Reset() {
 	*x = Meta{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[9]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1346,7 +1636,7 @@ func (x *Meta) String() string {
 func (*Meta) ProtoMessage() {}
 
 func (x *Meta) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[9]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1359,7 +1649,7 @@ func (x *Meta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Meta.ProtoReflect.Descriptor instead.
 func (*Meta) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{9}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Meta) GetToken() uint64 {
@@ -1495,6 +1785,13 @@ func (x *Meta) GetSpells() []*Spell {
 	return nil
 }
 
+func (x *Meta) GetFollowing() *Following {
+	if x != nil {
+		return x.Following
+	}
+	return nil
+}
+
 // Spell is the time from an age on in which a shard has one retention. See spells.go.
 type Spell struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1507,7 +1804,7 @@ type Spell struct {
 
 func (x *Spell) Reset() {
 	*x = Spell{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[10]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1519,7 +1816,7 @@ func (x *Spell) String() string {
 func (*Spell) ProtoMessage() {}
 
 func (x *Spell) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[10]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1532,7 +1829,7 @@ func (x *Spell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Spell.ProtoReflect.Descriptor instead.
 func (*Spell) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{10}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Spell) GetAgeMs() uint64 {
@@ -1567,7 +1864,7 @@ type FeedEra struct {
 
 func (x *FeedEra) Reset() {
 	*x = FeedEra{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[11]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1579,7 +1876,7 @@ func (x *FeedEra) String() string {
 func (*FeedEra) ProtoMessage() {}
 
 func (x *FeedEra) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[11]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1592,7 +1889,7 @@ func (x *FeedEra) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedEra.ProtoReflect.Descriptor instead.
 func (*FeedEra) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{11}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FeedEra) GetEra() uint32 {
@@ -1619,7 +1916,7 @@ type Restored struct {
 
 func (x *Restored) Reset() {
 	*x = Restored{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[12]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1631,7 +1928,7 @@ func (x *Restored) String() string {
 func (*Restored) ProtoMessage() {}
 
 func (x *Restored) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[12]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1644,7 +1941,7 @@ func (x *Restored) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restored.ProtoReflect.Descriptor instead.
 func (*Restored) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{12}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Restored) GetAgeMs() uint64 {
@@ -1667,7 +1964,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[13]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1679,7 +1976,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[13]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1692,7 +1989,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{13}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Head) GetPosition() uint64 {
@@ -1745,7 +2042,7 @@ type Swept struct {
 
 func (x *Swept) Reset() {
 	*x = Swept{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[14]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1757,7 +2054,7 @@ func (x *Swept) String() string {
 func (*Swept) ProtoMessage() {}
 
 func (x *Swept) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[14]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1770,7 +2067,7 @@ func (x *Swept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Swept.ProtoReflect.Descriptor instead.
 func (*Swept) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{14}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Swept) GetPassed() bool {
@@ -1819,7 +2116,7 @@ type Catalog struct {
 
 func (x *Catalog) Reset() {
 	*x = Catalog{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[15]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1831,7 +2128,7 @@ func (x *Catalog) String() string {
 func (*Catalog) ProtoMessage() {}
 
 func (x *Catalog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[15]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1844,7 +2141,7 @@ func (x *Catalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Catalog.ProtoReflect.Descriptor instead.
 func (*Catalog) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{15}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Catalog) GetIndexes() []*Catalog_Index {
@@ -1871,7 +2168,7 @@ type Indexed struct {
 
 func (x *Indexed) Reset() {
 	*x = Indexed{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[16]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1883,7 +2180,7 @@ func (x *Indexed) String() string {
 func (*Indexed) ProtoMessage() {}
 
 func (x *Indexed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[16]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1896,7 +2193,7 @@ func (x *Indexed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Indexed.ProtoReflect.Descriptor instead.
 func (*Indexed) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{16}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Indexed) GetEntries() []*Indexed_Entry {
@@ -1918,7 +2215,7 @@ type Leftover struct {
 
 func (x *Leftover) Reset() {
 	*x = Leftover{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[17]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1930,7 +2227,7 @@ func (x *Leftover) String() string {
 func (*Leftover) ProtoMessage() {}
 
 func (x *Leftover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[17]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1943,7 +2240,7 @@ func (x *Leftover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leftover.ProtoReflect.Descriptor instead.
 func (*Leftover) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{17}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Leftover) GetActor() string {
@@ -1984,7 +2281,7 @@ type Erasure struct {
 
 func (x *Erasure) Reset() {
 	*x = Erasure{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[18]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1996,7 +2293,7 @@ func (x *Erasure) String() string {
 func (*Erasure) ProtoMessage() {}
 
 func (x *Erasure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[18]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2009,7 +2306,7 @@ func (x *Erasure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasure.ProtoReflect.Descriptor instead.
 func (*Erasure) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{18}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Erasure) GetPosition() uint64 {
@@ -2056,7 +2353,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[19]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2068,7 +2365,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[19]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2081,7 +2378,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{19}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Record) GetToken() uint64 {
@@ -2270,7 +2567,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[20]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2282,7 +2579,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[20]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2295,7 +2592,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{20}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Result) GetEnding() uint32 {
@@ -2333,7 +2630,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[21]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2345,7 +2642,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[21]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2358,7 +2655,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{21}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Receipt) GetPosition() uint64 {
@@ -2471,7 +2768,7 @@ type Count struct {
 
 func (x *Count) Reset() {
 	*x = Count{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[22]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2483,7 +2780,7 @@ func (x *Count) String() string {
 func (*Count) ProtoMessage() {}
 
 func (x *Count) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[22]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2496,7 +2793,7 @@ func (x *Count) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Count.ProtoReflect.Descriptor instead.
 func (*Count) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{22}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Count) GetLast() uint64 {
@@ -2627,7 +2924,7 @@ type Mail struct {
 
 func (x *Mail) Reset() {
 	*x = Mail{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[23]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2639,7 +2936,7 @@ func (x *Mail) String() string {
 func (*Mail) ProtoMessage() {}
 
 func (x *Mail) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[23]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2652,7 +2949,7 @@ func (x *Mail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mail.ProtoReflect.Descriptor instead.
 func (*Mail) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{23}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Mail) GetNumber() uint64 {
@@ -2771,7 +3068,7 @@ type Scope struct {
 
 func (x *Scope) Reset() {
 	*x = Scope{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[24]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2783,7 +3080,7 @@ func (x *Scope) String() string {
 func (*Scope) ProtoMessage() {}
 
 func (x *Scope) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[24]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2796,7 +3093,7 @@ func (x *Scope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scope.ProtoReflect.Descriptor instead.
 func (*Scope) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{24}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Scope) GetId() []byte {
@@ -2861,7 +3158,7 @@ type Hop struct {
 
 func (x *Hop) Reset() {
 	*x = Hop{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[25]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2873,7 +3170,7 @@ func (x *Hop) String() string {
 func (*Hop) ProtoMessage() {}
 
 func (x *Hop) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[25]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2886,7 +3183,7 @@ func (x *Hop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hop.ProtoReflect.Descriptor instead.
 func (*Hop) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{25}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Hop) GetId() uint64 {
@@ -2935,7 +3232,7 @@ type HopsSeen struct {
 
 func (x *HopsSeen) Reset() {
 	*x = HopsSeen{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[26]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2947,7 +3244,7 @@ func (x *HopsSeen) String() string {
 func (*HopsSeen) ProtoMessage() {}
 
 func (x *HopsSeen) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[26]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2960,7 +3257,7 @@ func (x *HopsSeen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HopsSeen.ProtoReflect.Descriptor instead.
 func (*HopsSeen) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{26}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *HopsSeen) GetEpoch() uint32 {
@@ -3000,7 +3297,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[27]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3012,7 +3309,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[27]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3025,7 +3322,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{27}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Tally) GetGap() uint64 {
@@ -3105,7 +3402,7 @@ type Timer struct {
 
 func (x *Timer) Reset() {
 	*x = Timer{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[28]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3117,7 +3414,7 @@ func (x *Timer) String() string {
 func (*Timer) ProtoMessage() {}
 
 func (x *Timer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[28]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3130,7 +3427,7 @@ func (x *Timer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timer.ProtoReflect.Descriptor instead.
 func (*Timer) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{28}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Timer) GetDueMs() int64 {
@@ -3285,7 +3582,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[29]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3297,7 +3594,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[29]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3310,7 +3607,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{29}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Call) GetName() string {
@@ -3432,7 +3729,7 @@ type Stuck struct {
 
 func (x *Stuck) Reset() {
 	*x = Stuck{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[30]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3444,7 +3741,7 @@ func (x *Stuck) String() string {
 func (*Stuck) ProtoMessage() {}
 
 func (x *Stuck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[30]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3457,7 +3754,7 @@ func (x *Stuck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stuck.ProtoReflect.Descriptor instead.
 func (*Stuck) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{30}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Stuck) GetRecord() *Record {
@@ -3554,7 +3851,7 @@ type Scan struct {
 
 func (x *Scan) Reset() {
 	*x = Scan{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[31]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3566,7 +3863,7 @@ func (x *Scan) String() string {
 func (*Scan) ProtoMessage() {}
 
 func (x *Scan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[31]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3579,7 +3876,7 @@ func (x *Scan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scan.ProtoReflect.Descriptor instead.
 func (*Scan) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{31}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Scan) GetEpoch() uint32 {
@@ -3650,7 +3947,7 @@ type ScanStep struct {
 
 func (x *ScanStep) Reset() {
 	*x = ScanStep{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[32]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3662,7 +3959,7 @@ func (x *ScanStep) String() string {
 func (*ScanStep) ProtoMessage() {}
 
 func (x *ScanStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[32]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3675,7 +3972,7 @@ func (x *ScanStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanStep.ProtoReflect.Descriptor instead.
 func (*ScanStep) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{32}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ScanStep) GetRows() []*Row {
@@ -3709,7 +4006,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[33]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3721,7 +4018,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[33]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3734,7 +4031,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{33}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Row) GetKey() []byte {
@@ -3775,7 +4072,7 @@ type Forgotten struct {
 
 func (x *Forgotten) Reset() {
 	*x = Forgotten{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[34]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3787,7 +4084,7 @@ func (x *Forgotten) String() string {
 func (*Forgotten) ProtoMessage() {}
 
 func (x *Forgotten) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[34]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3800,7 +4097,7 @@ func (x *Forgotten) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forgotten.ProtoReflect.Descriptor instead.
 func (*Forgotten) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{34}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Forgotten) GetFrom() string {
@@ -3915,7 +4212,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[35]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3927,7 +4224,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[35]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3940,7 +4237,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{35}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Release) GetSettled() *Forgotten {
@@ -3993,7 +4290,7 @@ type Pair struct {
 
 func (x *Pair) Reset() {
 	*x = Pair{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[36]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4005,7 +4302,7 @@ func (x *Pair) String() string {
 func (*Pair) ProtoMessage() {}
 
 func (x *Pair) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[36]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4018,7 +4315,7 @@ func (x *Pair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pair.ProtoReflect.Descriptor instead.
 func (*Pair) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{36}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Pair) GetFrom() string {
@@ -4119,7 +4416,7 @@ type Loss struct {
 
 func (x *Loss) Reset() {
 	*x = Loss{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[37]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4131,7 +4428,7 @@ func (x *Loss) String() string {
 func (*Loss) ProtoMessage() {}
 
 func (x *Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[37]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4144,7 +4441,7 @@ func (x *Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loss.ProtoReflect.Descriptor instead.
 func (*Loss) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{37}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Loss) GetAfter() uint64 {
@@ -4186,7 +4483,7 @@ type Numbers struct {
 
 func (x *Numbers) Reset() {
 	*x = Numbers{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[38]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4198,7 +4495,7 @@ func (x *Numbers) String() string {
 func (*Numbers) ProtoMessage() {}
 
 func (x *Numbers) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[38]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4211,7 +4508,7 @@ func (x *Numbers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Numbers.ProtoReflect.Descriptor instead.
 func (*Numbers) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{38}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Numbers) GetAfter() uint64 {
@@ -4248,7 +4545,7 @@ type ScanQuestion struct {
 
 func (x *ScanQuestion) Reset() {
 	*x = ScanQuestion{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[39]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4260,7 +4557,7 @@ func (x *ScanQuestion) String() string {
 func (*ScanQuestion) ProtoMessage() {}
 
 func (x *ScanQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[39]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4273,7 +4570,7 @@ func (x *ScanQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanQuestion.ProtoReflect.Descriptor instead.
 func (*ScanQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{39}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ScanQuestion) GetFor() ScanQuestion_For {
@@ -4344,7 +4641,7 @@ type ScanAnswer struct {
 
 func (x *ScanAnswer) Reset() {
 	*x = ScanAnswer{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[40]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4356,7 +4653,7 @@ func (x *ScanAnswer) String() string {
 func (*ScanAnswer) ProtoMessage() {}
 
 func (x *ScanAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[40]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4369,7 +4666,7 @@ func (x *ScanAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanAnswer.ProtoReflect.Descriptor instead.
 func (*ScanAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{40}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ScanAnswer) GetNext() []byte {
@@ -4411,7 +4708,7 @@ type Catalog_Index struct {
 
 func (x *Catalog_Index) Reset() {
 	*x = Catalog_Index{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[41]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4423,7 +4720,7 @@ func (x *Catalog_Index) String() string {
 func (*Catalog_Index) ProtoMessage() {}
 
 func (x *Catalog_Index) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[41]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4436,7 +4733,7 @@ func (x *Catalog_Index) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Catalog_Index.ProtoReflect.Descriptor instead.
 func (*Catalog_Index) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{15, 0}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{18, 0}
 }
 
 func (x *Catalog_Index) GetId() uint64 {
@@ -4470,7 +4767,7 @@ type Indexed_Entry struct {
 
 func (x *Indexed_Entry) Reset() {
 	*x = Indexed_Entry{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[42]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4482,7 +4779,7 @@ func (x *Indexed_Entry) String() string {
 func (*Indexed_Entry) ProtoMessage() {}
 
 func (x *Indexed_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[42]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4495,7 +4792,7 @@ func (x *Indexed_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Indexed_Entry.ProtoReflect.Descriptor instead.
 func (*Indexed_Entry) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{16, 0}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{19, 0}
 }
 
 func (x *Indexed_Entry) GetIndex() uint64 {
@@ -4516,7 +4813,7 @@ var File_internal_journal_journalpb_journal_proto protoreflect.FileDescriptor
 
 const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\n" +
-	"(internal/journal/journalpb/journal.proto\x12\x10keelhaul.journal\"\xf2\x05\n" +
+	"(internal/journal/journalpb/journal.proto\x12\x10keelhaul.journal\"\xa9\x06\n" +
 	"\x05Entry\x12-\n" +
 	"\x05fence\x18\x01 \x01(\v2\x17.keelhaul.journal.FenceR\x05fence\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x17\n" +
@@ -4540,7 +4837,37 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\rnotes_waivers\x18\r \x01(\bR\fnotesWaivers\x12%\n" +
 	"\x0emarks_erasures\x18\x15 \x01(\bR\rmarksErasures\x120\n" +
 	"\x06spells\x18\xb8\x03 \x03(\v2\x17.keelhaul.journal.SpellR\x06spells\x12*\n" +
-	"\x04load\x18\x14 \x01(\v2\x16.keelhaul.journal.LoadR\x04load\"\x8f\x01\n" +
+	"\x04load\x18\x14 \x01(\v2\x16.keelhaul.journal.LoadR\x04load\x125\n" +
+	"\x06follow\x18\x88\x04 \x01(\v2\x1c.keelhaul.journal.FollowStepR\x06follow\"\xc8\x02\n" +
+	"\n" +
+	"FollowStep\x12\x14\n" +
+	"\x05order\x18\x01 \x01(\x04R\x05order\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x15\n" +
+	"\x06cut_ms\x18\x03 \x01(\x03R\x05cutMs\x12\x18\n" +
+	"\acommand\x18\x04 \x01(\fR\acommand\x12.\n" +
+	"\x04from\x18\x05 \x01(\v2\x1a.keelhaul.journal.LogPlaceR\x04from\x12*\n" +
+	"\x02to\x18\x06 \x01(\v2\x1a.keelhaul.journal.LogPlaceR\x02to\x12\x1f\n" +
+	"\vbegins_base\x18\a \x01(\tR\n" +
+	"beginsBase\x12\x12\n" +
+	"\x04meta\x18\b \x01(\fR\x04meta\x12\x12\n" +
+	"\x04rows\x18\t \x01(\fR\x04rows\x12\x1b\n" +
+	"\tends_part\x18\n" +
+	" \x01(\bR\bendsPart\x12\x1b\n" +
+	"\tends_base\x18\v \x01(\bR\bendsBase\"\xae\x01\n" +
+	"\tFollowing\x12\x14\n" +
+	"\x05order\x18\x01 \x01(\x04R\x05order\x12\x18\n" +
+	"\areached\x18\x02 \x01(\bR\areached\x12\x15\n" +
+	"\x06cut_ms\x18\x03 \x01(\x03R\x05cutMs\x120\n" +
+	"\x05place\x18\x04 \x01(\v2\x1a.keelhaul.journal.LogPlaceR\x05place\x12\x12\n" +
+	"\x04base\x18\x05 \x01(\tR\x04base\x12\x14\n" +
+	"\x05parts\x18\x06 \x01(\rR\x05parts\"j\n" +
+	"\bLogPlace\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x06R\n" +
+	"generation\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x10\n" +
+	"\x03sum\x18\x03 \x01(\x06R\x03sum\x12\x16\n" +
+	"\x06record\x18\x04 \x01(\x04R\x06record\"\x8f\x01\n" +
 	"\x04Load\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\fR\x04rows\x12*\n" +
 	"\x04scan\x18i \x01(\v2\x16.keelhaul.journal.ScanR\x04scan\x12\x15\n" +
@@ -4604,7 +4931,7 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x14\n" +
 	"\x05first\x18\x03 \x01(\x04R\x05first\x12\x14\n" +
 	"\x05count\x18\x04 \x01(\rR\x05count\x12\x14\n" +
-	"\x05topic\x18\x05 \x01(\aR\x05topic\"\xbf\x05\n" +
+	"\x05topic\x18\x05 \x01(\aR\x05topic\"\xfb\x05\n" +
 	"\x04Meta\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x04R\x05token\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x04R\x05ageMs\x12!\n" +
@@ -4627,7 +4954,8 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x0fwaivers_from_ms\x18\f \x01(\x04R\rwaiversFromMs\x126\n" +
 	"\brestored\x18\x14 \x01(\v2\x1a.keelhaul.journal.RestoredR\brestored\x120\n" +
 	"\x14erasures_marked_from\x18\x15 \x01(\x04R\x12erasuresMarkedFrom\x120\n" +
-	"\x06spells\x18\xb8\x03 \x03(\v2\x17.keelhaul.journal.SpellR\x06spells\"S\n" +
+	"\x06spells\x18\xb8\x03 \x03(\v2\x17.keelhaul.journal.SpellR\x06spells\x12:\n" +
+	"\tfollowing\x18\x88\x04 \x01(\v2\x1b.keelhaul.journal.FollowingR\tfollowing\"S\n" +
 	"\x05Spell\x12\x15\n" +
 	"\x06age_ms\x18\x01 \x01(\x04R\x05ageMs\x12\x10\n" +
 	"\x03era\x18\x02 \x01(\rR\x03era\x12!\n" +
@@ -4976,7 +5304,7 @@ func file_internal_journal_journalpb_journal_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_journal_journalpb_journal_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_internal_journal_journalpb_journal_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_internal_journal_journalpb_journal_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_internal_journal_journalpb_journal_proto_goTypes = []any{
 	(Padding)(0),          // 0: keelhaul.journal.Padding
 	(Outcome)(0),          // 1: keelhaul.journal.Outcome
@@ -4986,108 +5314,116 @@ var file_internal_journal_journalpb_journal_proto_goTypes = []any{
 	(Forgotten_Kind)(0),   // 5: keelhaul.journal.Forgotten.Kind
 	(ScanQuestion_For)(0), // 6: keelhaul.journal.ScanQuestion.For
 	(*Entry)(nil),         // 7: keelhaul.journal.Entry
-	(*Load)(nil),          // 8: keelhaul.journal.Load
-	(*SliceRow)(nil),      // 9: keelhaul.journal.SliceRow
-	(*Redaction)(nil),     // 10: keelhaul.journal.Redaction
-	(*TypeEra)(nil),       // 11: keelhaul.journal.TypeEra
-	(*Fence)(nil),         // 12: keelhaul.journal.Fence
-	(*Turn)(nil),          // 13: keelhaul.journal.Turn
-	(*Write)(nil),         // 14: keelhaul.journal.Write
-	(*Trim)(nil),          // 15: keelhaul.journal.Trim
-	(*Meta)(nil),          // 16: keelhaul.journal.Meta
-	(*Spell)(nil),         // 17: keelhaul.journal.Spell
-	(*FeedEra)(nil),       // 18: keelhaul.journal.FeedEra
-	(*Restored)(nil),      // 19: keelhaul.journal.Restored
-	(*Head)(nil),          // 20: keelhaul.journal.Head
-	(*Swept)(nil),         // 21: keelhaul.journal.Swept
-	(*Catalog)(nil),       // 22: keelhaul.journal.Catalog
-	(*Indexed)(nil),       // 23: keelhaul.journal.Indexed
-	(*Leftover)(nil),      // 24: keelhaul.journal.Leftover
-	(*Erasure)(nil),       // 25: keelhaul.journal.Erasure
-	(*Record)(nil),        // 26: keelhaul.journal.Record
-	(*Result)(nil),        // 27: keelhaul.journal.Result
-	(*Receipt)(nil),       // 28: keelhaul.journal.Receipt
-	(*Count)(nil),         // 29: keelhaul.journal.Count
-	(*Mail)(nil),          // 30: keelhaul.journal.Mail
-	(*Scope)(nil),         // 31: keelhaul.journal.Scope
-	(*Hop)(nil),           // 32: keelhaul.journal.Hop
-	(*HopsSeen)(nil),      // 33: keelhaul.journal.HopsSeen
-	(*Tally)(nil),         // 34: keelhaul.journal.Tally
-	(*Timer)(nil),         // 35: keelhaul.journal.Timer
-	(*Call)(nil),          // 36: keelhaul.journal.Call
-	(*Stuck)(nil),         // 37: keelhaul.journal.Stuck
-	(*Scan)(nil),          // 38: keelhaul.journal.Scan
-	(*ScanStep)(nil),      // 39: keelhaul.journal.ScanStep
-	(*Row)(nil),           // 40: keelhaul.journal.Row
-	(*Forgotten)(nil),     // 41: keelhaul.journal.Forgotten
-	(*Release)(nil),       // 42: keelhaul.journal.Release
-	(*Pair)(nil),          // 43: keelhaul.journal.Pair
-	(*Loss)(nil),          // 44: keelhaul.journal.Loss
-	(*Numbers)(nil),       // 45: keelhaul.journal.Numbers
-	(*ScanQuestion)(nil),  // 46: keelhaul.journal.ScanQuestion
-	(*ScanAnswer)(nil),    // 47: keelhaul.journal.ScanAnswer
-	(*Catalog_Index)(nil), // 48: keelhaul.journal.Catalog.Index
-	(*Indexed_Entry)(nil), // 49: keelhaul.journal.Indexed.Entry
+	(*FollowStep)(nil),    // 8: keelhaul.journal.FollowStep
+	(*Following)(nil),     // 9: keelhaul.journal.Following
+	(*LogPlace)(nil),      // 10: keelhaul.journal.LogPlace
+	(*Load)(nil),          // 11: keelhaul.journal.Load
+	(*SliceRow)(nil),      // 12: keelhaul.journal.SliceRow
+	(*Redaction)(nil),     // 13: keelhaul.journal.Redaction
+	(*TypeEra)(nil),       // 14: keelhaul.journal.TypeEra
+	(*Fence)(nil),         // 15: keelhaul.journal.Fence
+	(*Turn)(nil),          // 16: keelhaul.journal.Turn
+	(*Write)(nil),         // 17: keelhaul.journal.Write
+	(*Trim)(nil),          // 18: keelhaul.journal.Trim
+	(*Meta)(nil),          // 19: keelhaul.journal.Meta
+	(*Spell)(nil),         // 20: keelhaul.journal.Spell
+	(*FeedEra)(nil),       // 21: keelhaul.journal.FeedEra
+	(*Restored)(nil),      // 22: keelhaul.journal.Restored
+	(*Head)(nil),          // 23: keelhaul.journal.Head
+	(*Swept)(nil),         // 24: keelhaul.journal.Swept
+	(*Catalog)(nil),       // 25: keelhaul.journal.Catalog
+	(*Indexed)(nil),       // 26: keelhaul.journal.Indexed
+	(*Leftover)(nil),      // 27: keelhaul.journal.Leftover
+	(*Erasure)(nil),       // 28: keelhaul.journal.Erasure
+	(*Record)(nil),        // 29: keelhaul.journal.Record
+	(*Result)(nil),        // 30: keelhaul.journal.Result
+	(*Receipt)(nil),       // 31: keelhaul.journal.Receipt
+	(*Count)(nil),         // 32: keelhaul.journal.Count
+	(*Mail)(nil),          // 33: keelhaul.journal.Mail
+	(*Scope)(nil),         // 34: keelhaul.journal.Scope
+	(*Hop)(nil),           // 35: keelhaul.journal.Hop
+	(*HopsSeen)(nil),      // 36: keelhaul.journal.HopsSeen
+	(*Tally)(nil),         // 37: keelhaul.journal.Tally
+	(*Timer)(nil),         // 38: keelhaul.journal.Timer
+	(*Call)(nil),          // 39: keelhaul.journal.Call
+	(*Stuck)(nil),         // 40: keelhaul.journal.Stuck
+	(*Scan)(nil),          // 41: keelhaul.journal.Scan
+	(*ScanStep)(nil),      // 42: keelhaul.journal.ScanStep
+	(*Row)(nil),           // 43: keelhaul.journal.Row
+	(*Forgotten)(nil),     // 44: keelhaul.journal.Forgotten
+	(*Release)(nil),       // 45: keelhaul.journal.Release
+	(*Pair)(nil),          // 46: keelhaul.journal.Pair
+	(*Loss)(nil),          // 47: keelhaul.journal.Loss
+	(*Numbers)(nil),       // 48: keelhaul.journal.Numbers
+	(*ScanQuestion)(nil),  // 49: keelhaul.journal.ScanQuestion
+	(*ScanAnswer)(nil),    // 50: keelhaul.journal.ScanAnswer
+	(*Catalog_Index)(nil), // 51: keelhaul.journal.Catalog.Index
+	(*Indexed_Entry)(nil), // 52: keelhaul.journal.Indexed.Entry
 }
 var file_internal_journal_journalpb_journal_proto_depIdxs = []int32{
-	12, // 0: keelhaul.journal.Entry.fence:type_name -> keelhaul.journal.Fence
-	13, // 1: keelhaul.journal.Entry.turns:type_name -> keelhaul.journal.Turn
-	15, // 2: keelhaul.journal.Entry.trims:type_name -> keelhaul.journal.Trim
-	39, // 3: keelhaul.journal.Entry.scan_steps:type_name -> keelhaul.journal.ScanStep
-	10, // 4: keelhaul.journal.Entry.redaction:type_name -> keelhaul.journal.Redaction
-	9,  // 5: keelhaul.journal.Entry.slice_rows:type_name -> keelhaul.journal.SliceRow
+	15, // 0: keelhaul.journal.Entry.fence:type_name -> keelhaul.journal.Fence
+	16, // 1: keelhaul.journal.Entry.turns:type_name -> keelhaul.journal.Turn
+	18, // 2: keelhaul.journal.Entry.trims:type_name -> keelhaul.journal.Trim
+	42, // 3: keelhaul.journal.Entry.scan_steps:type_name -> keelhaul.journal.ScanStep
+	13, // 4: keelhaul.journal.Entry.redaction:type_name -> keelhaul.journal.Redaction
+	12, // 5: keelhaul.journal.Entry.slice_rows:type_name -> keelhaul.journal.SliceRow
 	0,  // 6: keelhaul.journal.Entry.padding:type_name -> keelhaul.journal.Padding
-	17, // 7: keelhaul.journal.Entry.spells:type_name -> keelhaul.journal.Spell
-	8,  // 8: keelhaul.journal.Entry.load:type_name -> keelhaul.journal.Load
-	38, // 9: keelhaul.journal.Load.scan:type_name -> keelhaul.journal.Scan
-	11, // 10: keelhaul.journal.Redaction.expires:type_name -> keelhaul.journal.TypeEra
-	14, // 11: keelhaul.journal.Turn.writes:type_name -> keelhaul.journal.Write
-	11, // 12: keelhaul.journal.Meta.redacted_eras:type_name -> keelhaul.journal.TypeEra
-	18, // 13: keelhaul.journal.Meta.feed_eras:type_name -> keelhaul.journal.FeedEra
-	0,  // 14: keelhaul.journal.Meta.padding:type_name -> keelhaul.journal.Padding
-	38, // 15: keelhaul.journal.Meta.scan:type_name -> keelhaul.journal.Scan
-	19, // 16: keelhaul.journal.Meta.restored:type_name -> keelhaul.journal.Restored
-	17, // 17: keelhaul.journal.Meta.spells:type_name -> keelhaul.journal.Spell
-	24, // 18: keelhaul.journal.Swept.leftovers:type_name -> keelhaul.journal.Leftover
-	48, // 19: keelhaul.journal.Catalog.indexes:type_name -> keelhaul.journal.Catalog.Index
-	49, // 20: keelhaul.journal.Indexed.entries:type_name -> keelhaul.journal.Indexed.Entry
-	1,  // 21: keelhaul.journal.Record.outcome:type_name -> keelhaul.journal.Outcome
-	27, // 22: keelhaul.journal.Record.result:type_name -> keelhaul.journal.Result
-	2,  // 23: keelhaul.journal.Count.doubt:type_name -> keelhaul.journal.Doubt
-	45, // 24: keelhaul.journal.Count.passed:type_name -> keelhaul.journal.Numbers
-	31, // 25: keelhaul.journal.Mail.scope:type_name -> keelhaul.journal.Scope
-	2,  // 26: keelhaul.journal.Mail.doubt:type_name -> keelhaul.journal.Doubt
-	32, // 27: keelhaul.journal.Scope.trail:type_name -> keelhaul.journal.Hop
-	33, // 28: keelhaul.journal.Tally.seen:type_name -> keelhaul.journal.HopsSeen
-	31, // 29: keelhaul.journal.Timer.scope:type_name -> keelhaul.journal.Scope
-	27, // 30: keelhaul.journal.Timer.result:type_name -> keelhaul.journal.Result
-	36, // 31: keelhaul.journal.Timer.call:type_name -> keelhaul.journal.Call
-	27, // 32: keelhaul.journal.Call.stop:type_name -> keelhaul.journal.Result
-	26, // 33: keelhaul.journal.Stuck.record:type_name -> keelhaul.journal.Record
-	2,  // 34: keelhaul.journal.Stuck.doubt:type_name -> keelhaul.journal.Doubt
-	31, // 35: keelhaul.journal.Stuck.scope:type_name -> keelhaul.journal.Scope
-	4,  // 36: keelhaul.journal.Scan.stage:type_name -> keelhaul.journal.Scan.Stage
-	40, // 37: keelhaul.journal.ScanStep.rows:type_name -> keelhaul.journal.Row
-	38, // 38: keelhaul.journal.ScanStep.scan:type_name -> keelhaul.journal.Scan
-	5,  // 39: keelhaul.journal.Forgotten.kind:type_name -> keelhaul.journal.Forgotten.Kind
-	44, // 40: keelhaul.journal.Forgotten.losses:type_name -> keelhaul.journal.Loss
-	41, // 41: keelhaul.journal.Release.settled:type_name -> keelhaul.journal.Forgotten
-	41, // 42: keelhaul.journal.Pair.parked:type_name -> keelhaul.journal.Forgotten
-	45, // 43: keelhaul.journal.Pair.abandoned:type_name -> keelhaul.journal.Numbers
-	45, // 44: keelhaul.journal.Pair.dropped:type_name -> keelhaul.journal.Numbers
-	45, // 45: keelhaul.journal.Pair.judged:type_name -> keelhaul.journal.Numbers
-	44, // 46: keelhaul.journal.Pair.losses:type_name -> keelhaul.journal.Loss
-	42, // 47: keelhaul.journal.Pair.releases:type_name -> keelhaul.journal.Release
-	6,  // 48: keelhaul.journal.ScanQuestion.for:type_name -> keelhaul.journal.ScanQuestion.For
-	43, // 49: keelhaul.journal.ScanQuestion.pairs:type_name -> keelhaul.journal.Pair
-	43, // 50: keelhaul.journal.ScanAnswer.pairs:type_name -> keelhaul.journal.Pair
-	41, // 51: keelhaul.journal.ScanAnswer.forgotten:type_name -> keelhaul.journal.Forgotten
-	3,  // 52: keelhaul.journal.Catalog.Index.stage:type_name -> keelhaul.journal.Catalog.Stage
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	20, // 7: keelhaul.journal.Entry.spells:type_name -> keelhaul.journal.Spell
+	11, // 8: keelhaul.journal.Entry.load:type_name -> keelhaul.journal.Load
+	8,  // 9: keelhaul.journal.Entry.follow:type_name -> keelhaul.journal.FollowStep
+	10, // 10: keelhaul.journal.FollowStep.from:type_name -> keelhaul.journal.LogPlace
+	10, // 11: keelhaul.journal.FollowStep.to:type_name -> keelhaul.journal.LogPlace
+	10, // 12: keelhaul.journal.Following.place:type_name -> keelhaul.journal.LogPlace
+	41, // 13: keelhaul.journal.Load.scan:type_name -> keelhaul.journal.Scan
+	14, // 14: keelhaul.journal.Redaction.expires:type_name -> keelhaul.journal.TypeEra
+	17, // 15: keelhaul.journal.Turn.writes:type_name -> keelhaul.journal.Write
+	14, // 16: keelhaul.journal.Meta.redacted_eras:type_name -> keelhaul.journal.TypeEra
+	21, // 17: keelhaul.journal.Meta.feed_eras:type_name -> keelhaul.journal.FeedEra
+	0,  // 18: keelhaul.journal.Meta.padding:type_name -> keelhaul.journal.Padding
+	41, // 19: keelhaul.journal.Meta.scan:type_name -> keelhaul.journal.Scan
+	22, // 20: keelhaul.journal.Meta.restored:type_name -> keelhaul.journal.Restored
+	20, // 21: keelhaul.journal.Meta.spells:type_name -> keelhaul.journal.Spell
+	9,  // 22: keelhaul.journal.Meta.following:type_name -> keelhaul.journal.Following
+	27, // 23: keelhaul.journal.Swept.leftovers:type_name -> keelhaul.journal.Leftover
+	51, // 24: keelhaul.journal.Catalog.indexes:type_name -> keelhaul.journal.Catalog.Index
+	52, // 25: keelhaul.journal.Indexed.entries:type_name -> keelhaul.journal.Indexed.Entry
+	1,  // 26: keelhaul.journal.Record.outcome:type_name -> keelhaul.journal.Outcome
+	30, // 27: keelhaul.journal.Record.result:type_name -> keelhaul.journal.Result
+	2,  // 28: keelhaul.journal.Count.doubt:type_name -> keelhaul.journal.Doubt
+	48, // 29: keelhaul.journal.Count.passed:type_name -> keelhaul.journal.Numbers
+	34, // 30: keelhaul.journal.Mail.scope:type_name -> keelhaul.journal.Scope
+	2,  // 31: keelhaul.journal.Mail.doubt:type_name -> keelhaul.journal.Doubt
+	35, // 32: keelhaul.journal.Scope.trail:type_name -> keelhaul.journal.Hop
+	36, // 33: keelhaul.journal.Tally.seen:type_name -> keelhaul.journal.HopsSeen
+	34, // 34: keelhaul.journal.Timer.scope:type_name -> keelhaul.journal.Scope
+	30, // 35: keelhaul.journal.Timer.result:type_name -> keelhaul.journal.Result
+	39, // 36: keelhaul.journal.Timer.call:type_name -> keelhaul.journal.Call
+	30, // 37: keelhaul.journal.Call.stop:type_name -> keelhaul.journal.Result
+	29, // 38: keelhaul.journal.Stuck.record:type_name -> keelhaul.journal.Record
+	2,  // 39: keelhaul.journal.Stuck.doubt:type_name -> keelhaul.journal.Doubt
+	34, // 40: keelhaul.journal.Stuck.scope:type_name -> keelhaul.journal.Scope
+	4,  // 41: keelhaul.journal.Scan.stage:type_name -> keelhaul.journal.Scan.Stage
+	43, // 42: keelhaul.journal.ScanStep.rows:type_name -> keelhaul.journal.Row
+	41, // 43: keelhaul.journal.ScanStep.scan:type_name -> keelhaul.journal.Scan
+	5,  // 44: keelhaul.journal.Forgotten.kind:type_name -> keelhaul.journal.Forgotten.Kind
+	47, // 45: keelhaul.journal.Forgotten.losses:type_name -> keelhaul.journal.Loss
+	44, // 46: keelhaul.journal.Release.settled:type_name -> keelhaul.journal.Forgotten
+	44, // 47: keelhaul.journal.Pair.parked:type_name -> keelhaul.journal.Forgotten
+	48, // 48: keelhaul.journal.Pair.abandoned:type_name -> keelhaul.journal.Numbers
+	48, // 49: keelhaul.journal.Pair.dropped:type_name -> keelhaul.journal.Numbers
+	48, // 50: keelhaul.journal.Pair.judged:type_name -> keelhaul.journal.Numbers
+	47, // 51: keelhaul.journal.Pair.losses:type_name -> keelhaul.journal.Loss
+	45, // 52: keelhaul.journal.Pair.releases:type_name -> keelhaul.journal.Release
+	6,  // 53: keelhaul.journal.ScanQuestion.for:type_name -> keelhaul.journal.ScanQuestion.For
+	46, // 54: keelhaul.journal.ScanQuestion.pairs:type_name -> keelhaul.journal.Pair
+	46, // 55: keelhaul.journal.ScanAnswer.pairs:type_name -> keelhaul.journal.Pair
+	44, // 56: keelhaul.journal.ScanAnswer.forgotten:type_name -> keelhaul.journal.Forgotten
+	3,  // 57: keelhaul.journal.Catalog.Index.stage:type_name -> keelhaul.journal.Catalog.Stage
+	58, // [58:58] is the sub-list for method output_type
+	58, // [58:58] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_internal_journal_journalpb_journal_proto_init() }
@@ -5095,15 +5431,15 @@ func file_internal_journal_journalpb_journal_proto_init() {
 	if File_internal_journal_journalpb_journal_proto != nil {
 		return
 	}
-	file_internal_journal_journalpb_journal_proto_msgTypes[5].OneofWrappers = []any{}
-	file_internal_journal_journalpb_journal_proto_msgTypes[33].OneofWrappers = []any{}
+	file_internal_journal_journalpb_journal_proto_msgTypes[8].OneofWrappers = []any{}
+	file_internal_journal_journalpb_journal_proto_msgTypes[36].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_journal_journalpb_journal_proto_rawDesc), len(file_internal_journal_journalpb_journal_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   43,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -139,6 +139,23 @@ func recoveriesAfter(n uint32, above ident.Token) uint32 {
 	return n + api.RecoveriesPerRestore
 }
 
+// restoreOf founds a successor of a cluster. It takes the arguments of [recoveriesAfter].
+func restoreOf(o api.Origin, name string, recoveries uint32, above ident.Token) *api.Restore {
+	lineage := o.Lineage
+	if lineage == 0 {
+		lineage, _ = strconv.ParseUint(o.Cluster, 16, 64)
+	}
+	recoveries = recoveriesAfter(recoveries, above)
+	if o.ClusterVersion >= api.ScansVersion { // a remainder would say that a recovery has had no scan
+		recoveries += -recoveries % api.RecoveriesPerRestore
+	}
+	return &api.Restore{
+		Backup: name, ClusterVersion: o.ClusterVersion, Schemas: o.Schemas, Lineage: lineage, Recoveries: recoveries,
+		HoldDatesMs: o.HoldDatesMs, AllBreaksDated: o.AllBreaksDated, ServiceHolds: o.ServiceHolds,
+		LeastRetentionMs: o.LeastRetentionMs,
+	}
+}
+
 // found founds the cluster unless an earlier run has, and fails unless it still waits for rows.
 // It returns the name that the nodes know the restore by.
 func (t Target) found(ctx context.Context, m *Manifest) (name string, err error) {
@@ -149,20 +166,11 @@ func (t Target) found(ctx context.Context, m *Manifest) (name string, err error)
 	for _, s := range m.Shards {
 		highest, recoveries = max(highest, s.Token), max(recoveries, s.Recoveries)
 	}
-	lineage := m.Lineage
-	if lineage == 0 {
-		lineage, _ = strconv.ParseUint(m.Cluster, 16, 64)
-	}
-	recoveries = recoveriesAfter(recoveries, t.TokensAbove)
-	if m.ClusterVersion >= api.ScansVersion { // a remainder would say that a recovery has had no scan
-		recoveries += -recoveries % api.RecoveriesPerRestore
-	}
 	attempt := attemptOf(m, t.Shape, highest)
 	request := t.Shape
 	request.RetentionMs = m.RetentionMs
-	request.Restore = &api.Restore{Backup: attempt.name(), ClusterVersion: m.ClusterVersion, Schemas: m.Schemas, Lineage: lineage, Recoveries: recoveries, TokensAbove: highest, HoldDatesMs: m.HoldDatesMs}
-	request.Restore.AllBreaksDated = m.AllBreaksDated
-	request.Restore.ServiceHolds, request.Restore.LeastRetentionMs = m.ServiceHolds, m.LeastRetentionMs
+	request.Restore = restoreOf(m.Origin, attempt.name(), recoveries, t.TokensAbove)
+	request.Restore.TokensAbove = highest
 	if err := t.foundOnAnyRelease(ctx, request); err != nil && !api.HasCode(err, api.CodeAlreadyInitialized) {
 		return "", err
 	}

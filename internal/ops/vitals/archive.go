@@ -31,6 +31,9 @@ func archiveFindings(reports map[string]*api.Report) (found []api.Finding) {
 	add := func(check string, severity api.Severity, problem, advice string) {
 		found = append(found, api.Finding{Check: check, Severity: severity, Problem: problem, Advice: advice})
 	}
+	if all.Successor != "" {
+		return nil
+	}
 	why := "The directory's leader makes the cuts, and has given no reason."
 	if all.Trouble != "" {
 		why = "The directory's leader says: " + all.Trouble + "."
@@ -55,4 +58,48 @@ func archiveFindings(reports map[string]*api.Report) (found []api.Finding) {
 			"Run `keelhaul archive prune "+all.Place+"` daily.")
 	}
 	return found
+}
+
+// standbyLate is the lag at which a standby is no longer sure to be promoted within seconds.
+const standbyLate = time.Minute
+
+// closedFindings is for a standby, and for a cluster that one has replaced. Neither has hosts or takes sends,
+// so it puts what is so in place of those findings.
+func closedFindings(v *api.Vitals, found []api.Finding) []api.Finding {
+	c := v.Cluster
+	if c.Successor != "" {
+		return []api.Finding{{
+			Check: "succeeded", Severity: api.Critical,
+			Problem: fmt.Sprintf("Cluster %s has been promoted in place of this one, which has stopped.", c.Successor),
+			Advice:  "Send the clients there. To use these machines again, empty their data folders.",
+		}}
+	} else if c.StandbyOf == "" {
+		return found
+	}
+	found = slices.DeleteFunc(found, func(f api.Finding) bool {
+		return slices.Contains([]string{"hostless", "not_ready", "calls_held", "sweeping"}, f.Check)
+	})
+	var all api.StandbyReport
+	for _, name := range slices.Sorted(maps.Keys(v.Reports)) {
+		if r := v.Reports[name]; r != nil && r.Standby != nil {
+			all.LagMs, all.Loading = max(all.LagMs, r.Standby.LagMs), all.Loading+r.Standby.Loading
+			all.Troubles = append(all.Troubles, r.Standby.Troubles...)
+		}
+	}
+	f := api.Finding{
+		Check: "standby_behind", Severity: api.Warning, Problem: "The cluster is a standby of " + c.StandbyOf + ".",
+		Advice: "`keelhaul standby status` says whether the archive is as late.",
+	}
+	switch lag := time.Duration(all.LagMs) * time.Millisecond; {
+	case len(all.Troubles) > 0:
+		f.Problem, f.Advice = f.Problem+" It is held up.", "See "+all.Troubles[0]+"."
+	case all.Loading > 0:
+		f.Problem += fmt.Sprintf(" It is loading %s from a base.", count(all.Loading, "shard"))
+		f.Advice = "That needs no help. A promotion would wait for it."
+	case lag > standbyLate:
+		f.Problem += fmt.Sprintf(" Its oldest cut is %v late.", lag.Round(time.Second))
+	default:
+		f.Check, f.Severity, f.Advice = "standby", api.Note, "It serves nothing until `keelhaul promote`."
+	}
+	return append(found, f)
 }

@@ -39,7 +39,7 @@ func Diagnose(v *api.Vitals) []api.Finding {
 		d.sweep()
 		d.setup()
 		d.expiries()
-		d.found = append(d.found, archiveFindings(v.Reports)...)
+		d.found = closedFindings(v, append(d.found, archiveFindings(v.Reports)...))
 	case c.Awaited != "":
 		d.add("not_admitted", api.Critical, nil, fmt.Sprintf("Node %s is waiting for cluster %s to admit it.", c.Node, c.Awaited),
 			"That takes seconds if most of the cluster's nodes are running with their disks. Start those that are down.")

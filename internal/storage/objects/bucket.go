@@ -160,9 +160,26 @@ func (b *bucket) put(ctx context.Context, name string, data []byte, options mini
 	return nil
 }
 
-func (b *bucket) Get(ctx context.Context, name string, limit int64) (data []byte, err error) {
+func (b *bucket) Get(ctx context.Context, name string, limit int64) ([]byte, error) {
+	return b.get(ctx, name, limit, minio.GetObjectOptions{})
+}
+
+func (b *bucket) GetRange(ctx context.Context, name string, offset, bytes int64) ([]byte, error) {
+	var part minio.GetObjectOptions
+	if err := part.SetRange(offset, offset+bytes-1); err != nil {
+		return nil, err
+	}
+	data, err := b.get(ctx, name, bytes, part)
+	if minio.ToErrorResponse(err).StatusCode == http.StatusRequestedRangeNotSatisfiable {
+		return nil, nil
+	}
+	return data, err
+}
+
+func (b *bucket) get(ctx context.Context, name string, limit int64,
+	options minio.GetObjectOptions) (data []byte, err error) {
 	err = b.do(ctx, func(c minio.Core) error {
-		object, _, _, err := c.GetObject(ctx, b.name, b.key(name), minio.GetObjectOptions{})
+		object, _, _, err := c.GetObject(ctx, b.name, b.key(name), options)
 		if err != nil {
 			return err
 		}

@@ -12,13 +12,17 @@ import (
 // Folder is a store that only its owner may read, since it has every message.
 type Folder string
 
-func (f Folder) Get(_ context.Context, name string, limit int64) ([]byte, error) {
+func (f Folder) Get(ctx context.Context, name string, limit int64) ([]byte, error) {
+	return f.GetRange(ctx, name, 0, limit)
+}
+
+func (f Folder) GetRange(_ context.Context, name string, offset, bytes int64) ([]byte, error) {
 	file, err := os.Open(filepath.Join(string(f), name))
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	return io.ReadAll(io.LimitReader(file, limit))
+	return io.ReadAll(io.NewSectionReader(file, offset, bytes))
 }
 
 func (f Folder) List(_ context.Context, dir string) (names []string, err error) {

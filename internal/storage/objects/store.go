@@ -19,6 +19,8 @@ type Store interface {
 	// Get reads a file, or as much of it as limit allows. It fails with [io/fs.ErrNotExist] if there is
 	// no such file, or with [ErrHidden].
 	Get(ctx context.Context, name string, limit int64) ([]byte, error)
+	// GetRange is Get for at least one byte from an offset on. It gives fewer if the file ends before.
+	GetRange(ctx context.Context, name string, offset, bytes int64) ([]byte, error)
 	// List names what is directly in a folder, in order. The names of folders end in a slash, as dir does.
 	List(ctx context.Context, dir string) ([]string, error)
 	// Delete succeeds also if there is no such file.

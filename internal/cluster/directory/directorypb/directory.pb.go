@@ -146,6 +146,7 @@ type Settings struct {
 	RetentionSetMs     int64                  `protobuf:"varint,441,opt,name=retention_set_ms,json=retentionSetMs,proto3" json:"retention_set_ms,omitempty"`       // likewise
 	LeastRetentionMs   int64                  `protobuf:"varint,442,opt,name=least_retention_ms,json=leastRetentionMs,proto3" json:"least_retention_ms,omitempty"` // likewise
 	Archive            *Archiving             `protobuf:"bytes,420,opt,name=archive,proto3" json:"archive,omitempty"`                                              // from cluster version 13
+	Standby            *Standby               `protobuf:"bytes,520,opt,name=standby,proto3" json:"standby,omitempty"`                                              // likewise
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -376,6 +377,106 @@ func (x *Settings) GetArchive() *Archiving {
 	return nil
 }
 
+func (x *Settings) GetStandby() *Standby {
+	if x != nil {
+		return x.Standby
+	}
+	return nil
+}
+
+// Standby is api.Standby.
+type Standby struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Place           string                 `protobuf:"bytes,1,opt,name=place,proto3" json:"place,omitempty"`
+	Primary         string                 `protobuf:"bytes,2,opt,name=primary,proto3" json:"primary,omitempty"`
+	BeganMs         int64                  `protobuf:"varint,3,opt,name=began_ms,json=beganMs,proto3" json:"began_ms,omitempty"`
+	DelayMs         int64                  `protobuf:"varint,4,opt,name=delay_ms,json=delayMs,proto3" json:"delay_ms,omitempty"`
+	Edges           []uint32               `protobuf:"varint,5,rep,packed,name=edges,proto3" json:"edges,omitempty"`
+	PromotedFromMs  int64                  `protobuf:"varint,6,opt,name=promoted_from_ms,json=promotedFromMs,proto3" json:"promoted_from_ms,omitempty"`
+	PromotedUntilMs int64                  `protobuf:"varint,7,opt,name=promoted_until_ms,json=promotedUntilMs,proto3" json:"promoted_until_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Standby) Reset() {
+	*x = Standby{}
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Standby) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Standby) ProtoMessage() {}
+
+func (x *Standby) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Standby.ProtoReflect.Descriptor instead.
+func (*Standby) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Standby) GetPlace() string {
+	if x != nil {
+		return x.Place
+	}
+	return ""
+}
+
+func (x *Standby) GetPrimary() string {
+	if x != nil {
+		return x.Primary
+	}
+	return ""
+}
+
+func (x *Standby) GetBeganMs() int64 {
+	if x != nil {
+		return x.BeganMs
+	}
+	return 0
+}
+
+func (x *Standby) GetDelayMs() int64 {
+	if x != nil {
+		return x.DelayMs
+	}
+	return 0
+}
+
+func (x *Standby) GetEdges() []uint32 {
+	if x != nil {
+		return x.Edges
+	}
+	return nil
+}
+
+func (x *Standby) GetPromotedFromMs() int64 {
+	if x != nil {
+		return x.PromotedFromMs
+	}
+	return 0
+}
+
+func (x *Standby) GetPromotedUntilMs() int64 {
+	if x != nil {
+		return x.PromotedUntilMs
+	}
+	return 0
+}
+
 // Archiving is api.Archiving.
 type Archiving struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -385,13 +486,14 @@ type Archiving struct {
 	BaseEveryMs   int64                  `protobuf:"varint,4,opt,name=base_every_ms,json=baseEveryMs,proto3" json:"base_every_ms,omitempty"`
 	CutEveryMs    int64                  `protobuf:"varint,5,opt,name=cut_every_ms,json=cutEveryMs,proto3" json:"cut_every_ms,omitempty"`
 	StartedMs     int64                  `protobuf:"varint,6,opt,name=started_ms,json=startedMs,proto3" json:"started_ms,omitempty"`
+	Successor     string                 `protobuf:"bytes,7,opt,name=successor,proto3" json:"successor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Archiving) Reset() {
 	*x = Archiving{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[2]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -403,7 +505,7 @@ func (x *Archiving) String() string {
 func (*Archiving) ProtoMessage() {}
 
 func (x *Archiving) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[2]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -416,7 +518,7 @@ func (x *Archiving) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Archiving.ProtoReflect.Descriptor instead.
 func (*Archiving) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{2}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Archiving) GetPlace() string {
@@ -461,6 +563,13 @@ func (x *Archiving) GetStartedMs() int64 {
 	return 0
 }
 
+func (x *Archiving) GetSuccessor() string {
+	if x != nil {
+		return x.Successor
+	}
+	return ""
+}
+
 type Schemas struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Stamp         uint64                 `protobuf:"varint,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
@@ -471,7 +580,7 @@ type Schemas struct {
 
 func (x *Schemas) Reset() {
 	*x = Schemas{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[3]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -483,7 +592,7 @@ func (x *Schemas) String() string {
 func (*Schemas) ProtoMessage() {}
 
 func (x *Schemas) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[3]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -496,7 +605,7 @@ func (x *Schemas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schemas.ProtoReflect.Descriptor instead.
 func (*Schemas) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{3}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Schemas) GetStamp() uint64 {
@@ -532,7 +641,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[4]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -544,7 +653,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[4]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -557,7 +666,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{4}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Member) GetStamp() uint64 {
@@ -659,7 +768,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[5]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -671,7 +780,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[5]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -684,7 +793,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Shard) GetStamp() uint64 {
@@ -798,7 +907,7 @@ type Promise struct {
 
 func (x *Promise) Reset() {
 	*x = Promise{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[6]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -810,7 +919,7 @@ func (x *Promise) String() string {
 func (*Promise) ProtoMessage() {}
 
 func (x *Promise) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[6]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -823,7 +932,7 @@ func (x *Promise) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promise.ProtoReflect.Descriptor instead.
 func (*Promise) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Promise) GetShard() uint32 {
@@ -871,7 +980,7 @@ type ServiceHolds struct {
 
 func (x *ServiceHolds) Reset() {
 	*x = ServiceHolds{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[7]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -883,7 +992,7 @@ func (x *ServiceHolds) String() string {
 func (*ServiceHolds) ProtoMessage() {}
 
 func (x *ServiceHolds) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[7]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -896,7 +1005,7 @@ func (x *ServiceHolds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceHolds.ProtoReflect.Descriptor instead.
 func (*ServiceHolds) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ServiceHolds) GetService() string {
@@ -924,7 +1033,7 @@ type ServiceHold struct {
 
 func (x *ServiceHold) Reset() {
 	*x = ServiceHold{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[8]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -936,7 +1045,7 @@ func (x *ServiceHold) String() string {
 func (*ServiceHold) ProtoMessage() {}
 
 func (x *ServiceHold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[8]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -949,7 +1058,7 @@ func (x *ServiceHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceHold.ProtoReflect.Descriptor instead.
 func (*ServiceHold) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ServiceHold) GetService() string {
@@ -982,7 +1091,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[9]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -994,7 +1103,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[9]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1007,7 +1116,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Report) GetShard() uint32 {
@@ -1075,7 +1184,7 @@ type Reports struct {
 
 func (x *Reports) Reset() {
 	*x = Reports{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[10]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1087,7 +1196,7 @@ func (x *Reports) String() string {
 func (*Reports) ProtoMessage() {}
 
 func (x *Reports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[10]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1100,7 +1209,7 @@ func (x *Reports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reports.ProtoReflect.Descriptor instead.
 func (*Reports) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Reports) GetReports() []*Report {
@@ -1135,6 +1244,7 @@ type Request struct {
 	//	*Request_FinishRestore
 	//	*Request_FinishUnheld
 	//	*Request_Archive
+	//	*Request_Mirror
 	//	*Request_ReleaseCalls
 	//	*Request_SettleCalls
 	//	*Request_SettleAllLosses
@@ -1155,7 +1265,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[11]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1167,7 +1277,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[11]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1180,7 +1290,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Request) GetKind() isRequest_Kind {
@@ -1370,6 +1480,15 @@ func (x *Request) GetArchive() *Archiving {
 	return nil
 }
 
+func (x *Request) GetMirror() []byte {
+	if x != nil {
+		if x, ok := x.Kind.(*Request_Mirror); ok {
+			return x.Mirror
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetReleaseCalls() uint64 {
 	if x != nil {
 		if x, ok := x.Kind.(*Request_ReleaseCalls); ok {
@@ -1552,6 +1671,10 @@ type Request_Archive struct {
 	Archive *Archiving `protobuf:"bytes,420,opt,name=archive,proto3,oneof"` // without a place it stops the archive; from cluster version 13
 }
 
+type Request_Mirror struct {
+	Mirror []byte `protobuf:"bytes,520,opt,name=mirror,proto3,oneof"` // an api.Mirror, as JSON; from cluster version 13
+}
+
 type Request_ReleaseCalls struct {
 	ReleaseCalls uint64 `protobuf:"fixed64,90,opt,name=release_calls,json=releaseCalls,proto3,oneof"` // of this history
 }
@@ -1616,6 +1739,8 @@ func (*Request_FinishUnheld) isRequest_Kind() {}
 
 func (*Request_Archive) isRequest_Kind() {}
 
+func (*Request_Mirror) isRequest_Kind() {}
+
 func (*Request_ReleaseCalls) isRequest_Kind() {}
 
 func (*Request_SettleCalls) isRequest_Kind() {}
@@ -1639,7 +1764,7 @@ type Greeting struct {
 
 func (x *Greeting) Reset() {
 	*x = Greeting{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[12]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1651,7 +1776,7 @@ func (x *Greeting) String() string {
 func (*Greeting) ProtoMessage() {}
 
 func (x *Greeting) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[12]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1664,7 +1789,7 @@ func (x *Greeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Greeting.ProtoReflect.Descriptor instead.
 func (*Greeting) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Greeting) GetOwn() *History {
@@ -1693,7 +1818,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[13]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1705,7 +1830,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[13]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1718,7 +1843,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *History) GetId() uint64 {
@@ -1761,7 +1886,7 @@ type SetAsideStore struct {
 
 func (x *SetAsideStore) Reset() {
 	*x = SetAsideStore{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[14]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1773,7 +1898,7 @@ func (x *SetAsideStore) String() string {
 func (*SetAsideStore) ProtoMessage() {}
 
 func (x *SetAsideStore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[14]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1786,7 +1911,7 @@ func (x *SetAsideStore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAsideStore.ProtoReflect.Descriptor instead.
 func (*SetAsideStore) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SetAsideStore) GetPath() string {
@@ -1819,7 +1944,7 @@ type Entries struct {
 
 func (x *Entries) Reset() {
 	*x = Entries{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[15]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1831,7 +1956,7 @@ func (x *Entries) String() string {
 func (*Entries) ProtoMessage() {}
 
 func (x *Entries) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[15]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1844,7 +1969,7 @@ func (x *Entries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entries.ProtoReflect.Descriptor instead.
 func (*Entries) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Entries) GetEntries() []*Entry {
@@ -1865,7 +1990,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[16]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1877,7 +2002,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[16]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1890,7 +2015,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Entry) GetShard() uint32 {
@@ -1925,7 +2050,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[17]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1937,7 +2062,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[17]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1950,7 +2075,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Cursor) GetStamp() uint64 {
@@ -1978,7 +2103,7 @@ type SchemasSwap struct {
 
 func (x *SchemasSwap) Reset() {
 	*x = SchemasSwap{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[18]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1990,7 +2115,7 @@ func (x *SchemasSwap) String() string {
 func (*SchemasSwap) ProtoMessage() {}
 
 func (x *SchemasSwap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[18]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2003,7 +2128,7 @@ func (x *SchemasSwap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SchemasSwap.ProtoReflect.Descriptor instead.
 func (*SchemasSwap) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SchemasSwap) GetWas() []byte {
@@ -2030,7 +2155,7 @@ type StateChange struct {
 
 func (x *StateChange) Reset() {
 	*x = StateChange{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[19]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2042,7 +2167,7 @@ func (x *StateChange) String() string {
 func (*StateChange) ProtoMessage() {}
 
 func (x *StateChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[19]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2055,7 +2180,7 @@ func (x *StateChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateChange.ProtoReflect.Descriptor instead.
 func (*StateChange) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{19}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StateChange) GetName() string {
@@ -2094,7 +2219,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[20]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2106,7 +2231,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[20]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2119,7 +2244,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{20}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Answer) GetCode() string {
@@ -2243,7 +2368,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[21]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2255,7 +2380,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[21]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2268,7 +2393,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{21}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Counters) GetUptimeNs() int64 {
@@ -2374,7 +2499,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[22]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2386,7 +2511,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[22]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2399,7 +2524,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{22}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Usage) GetBusyNs() int64 {
@@ -2436,7 +2561,7 @@ type Sweep struct {
 
 func (x *Sweep) Reset() {
 	*x = Sweep{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[23]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2448,7 +2573,7 @@ func (x *Sweep) String() string {
 func (*Sweep) ProtoMessage() {}
 
 func (x *Sweep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[23]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2461,7 +2586,7 @@ func (x *Sweep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
 func (*Sweep) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{23}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Sweep) GetStart() uint32 {
@@ -2504,7 +2629,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[24]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2516,7 +2641,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[24]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2529,7 +2654,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{24}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Tally) GetShard() uint32 {
@@ -2576,7 +2701,7 @@ type Holding struct {
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[25]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2588,7 +2713,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[25]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2601,7 +2726,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{25}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Holding) GetReport() *Report {
@@ -2713,7 +2838,7 @@ type Bridge struct {
 
 func (x *Bridge) Reset() {
 	*x = Bridge{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[26]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2725,7 +2850,7 @@ func (x *Bridge) String() string {
 func (*Bridge) ProtoMessage() {}
 
 func (x *Bridge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[26]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2738,7 +2863,7 @@ func (x *Bridge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bridge.ProtoReflect.Descriptor instead.
 func (*Bridge) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{26}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Bridge) GetRange() *Range {
@@ -2772,7 +2897,7 @@ type ParentLog struct {
 
 func (x *ParentLog) Reset() {
 	*x = ParentLog{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[27]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2784,7 +2909,7 @@ func (x *ParentLog) String() string {
 func (*ParentLog) ProtoMessage() {}
 
 func (x *ParentLog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[27]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2797,7 +2922,7 @@ func (x *ParentLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParentLog.ProtoReflect.Descriptor instead.
 func (*ParentLog) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{27}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ParentLog) GetShard() uint32 {
@@ -2824,7 +2949,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[28]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2836,7 +2961,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[28]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2849,7 +2974,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{28}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Mark) GetIndex() uint64 {
@@ -2876,7 +3001,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[29]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2888,7 +3013,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[29]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2901,7 +3026,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{29}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Range) GetStart() uint32 {
@@ -2930,7 +3055,7 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\bsettings\x18\x04 \x01(\v2\x1c.keelhaul.directory.SettingsR\bsettings\x125\n" +
 	"\aschemas\x187 \x01(\v2\x1b.keelhaul.directory.SchemasR\aschemas\x124\n" +
 	"\amembers\x18\x05 \x03(\v2\x1a.keelhaul.directory.MemberR\amembers\x121\n" +
-	"\x06shards\x18\x06 \x03(\v2\x19.keelhaul.directory.ShardR\x06shards\"\xe5\a\n" +
+	"\x06shards\x18\x06 \x03(\v2\x19.keelhaul.directory.ShardR\x06shards\"\x9d\b\n" +
 	"\bSettings\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x04R\x05stamp\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x18\n" +
@@ -2961,7 +3086,16 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\rservice_holds\x18\xb8\x03 \x03(\v2 .keelhaul.directory.ServiceHoldsR\fserviceHolds\x12)\n" +
 	"\x10retention_set_ms\x18\xb9\x03 \x01(\x03R\x0eretentionSetMs\x12-\n" +
 	"\x12least_retention_ms\x18\xba\x03 \x01(\x03R\x10leastRetentionMs\x128\n" +
-	"\aarchive\x18\xa4\x03 \x01(\v2\x1d.keelhaul.directory.ArchivingR\aarchive\"\xb3\x01\n" +
+	"\aarchive\x18\xa4\x03 \x01(\v2\x1d.keelhaul.directory.ArchivingR\aarchive\x126\n" +
+	"\astandby\x18\x88\x04 \x01(\v2\x1b.keelhaul.directory.StandbyR\astandby\"\xdb\x01\n" +
+	"\aStandby\x12\x14\n" +
+	"\x05place\x18\x01 \x01(\tR\x05place\x12\x18\n" +
+	"\aprimary\x18\x02 \x01(\tR\aprimary\x12\x19\n" +
+	"\bbegan_ms\x18\x03 \x01(\x03R\abeganMs\x12\x19\n" +
+	"\bdelay_ms\x18\x04 \x01(\x03R\adelayMs\x12\x14\n" +
+	"\x05edges\x18\x05 \x03(\rR\x05edges\x12(\n" +
+	"\x10promoted_from_ms\x18\x06 \x01(\x03R\x0epromotedFromMs\x12*\n" +
+	"\x11promoted_until_ms\x18\a \x01(\x03R\x0fpromotedUntilMs\"\xd1\x01\n" +
 	"\tArchiving\x12\x14\n" +
 	"\x05place\x18\x01 \x01(\tR\x05place\x12\x12\n" +
 	"\x04mark\x18\x02 \x01(\tR\x04mark\x12\x17\n" +
@@ -2970,7 +3104,8 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\fcut_every_ms\x18\x05 \x01(\x03R\n" +
 	"cutEveryMs\x12\x1d\n" +
 	"\n" +
-	"started_ms\x18\x06 \x01(\x03R\tstartedMs\"7\n" +
+	"started_ms\x18\x06 \x01(\x03R\tstartedMs\x12\x1c\n" +
+	"\tsuccessor\x18\a \x01(\tR\tsuccessor\"7\n" +
 	"\aSchemas\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x04R\x05stamp\x12\x16\n" +
 	"\x06record\x18\x02 \x01(\fR\x06record\"\xf8\x01\n" +
@@ -3034,7 +3169,7 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\blearners\x18\a \x01(\bR\blearners\x12\x1c\n" +
 	"\tunreached\x18\b \x03(\x06R\tunreached\"?\n" +
 	"\aReports\x124\n" +
-	"\areports\x18\x01 \x03(\v2\x1a.keelhaul.directory.ReportR\areports\"\xac\n" +
+	"\areports\x18\x01 \x03(\v2\x1a.keelhaul.directory.ReportR\areports\"\xc7\n" +
 	"\n" +
 	"\aRequest\x12\x14\n" +
 	"\x04pull\x18\x01 \x01(\x04H\x00R\x04pull\x12\x16\n" +
@@ -3057,7 +3192,8 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x0efinish_restore\x18\n" +
 	" \x01(\bH\x00R\rfinishRestore\x12%\n" +
 	"\rfinish_unheld\x18[ \x01(\bH\x00R\ffinishUnheld\x12:\n" +
-	"\aarchive\x18\xa4\x03 \x01(\v2\x1d.keelhaul.directory.ArchivingH\x00R\aarchive\x12%\n" +
+	"\aarchive\x18\xa4\x03 \x01(\v2\x1d.keelhaul.directory.ArchivingH\x00R\aarchive\x12\x19\n" +
+	"\x06mirror\x18\x88\x04 \x01(\fH\x00R\x06mirror\x12%\n" +
 	"\rrelease_calls\x18Z \x01(\x06H\x00R\freleaseCalls\x12$\n" +
 	"\fsettle_calls\x18\x9a\x03 \x01(\x06H\x00R\vsettleCalls\x12-\n" +
 	"\x11settle_all_losses\x18\x9c\x04 \x01(\x06H\x00R\x0fsettleAllLosses\x12E\n" +
@@ -3194,84 +3330,86 @@ func file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP() [
 	return file_internal_cluster_directory_directorypb_directory_proto_rawDescData
 }
 
-var file_internal_cluster_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_internal_cluster_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_internal_cluster_directory_directorypb_directory_proto_goTypes = []any{
 	(*Update)(nil),        // 0: keelhaul.directory.Update
 	(*Settings)(nil),      // 1: keelhaul.directory.Settings
-	(*Archiving)(nil),     // 2: keelhaul.directory.Archiving
-	(*Schemas)(nil),       // 3: keelhaul.directory.Schemas
-	(*Member)(nil),        // 4: keelhaul.directory.Member
-	(*Shard)(nil),         // 5: keelhaul.directory.Shard
-	(*Promise)(nil),       // 6: keelhaul.directory.Promise
-	(*ServiceHolds)(nil),  // 7: keelhaul.directory.ServiceHolds
-	(*ServiceHold)(nil),   // 8: keelhaul.directory.ServiceHold
-	(*Report)(nil),        // 9: keelhaul.directory.Report
-	(*Reports)(nil),       // 10: keelhaul.directory.Reports
-	(*Request)(nil),       // 11: keelhaul.directory.Request
-	(*Greeting)(nil),      // 12: keelhaul.directory.Greeting
-	(*History)(nil),       // 13: keelhaul.directory.History
-	(*SetAsideStore)(nil), // 14: keelhaul.directory.SetAsideStore
-	(*Entries)(nil),       // 15: keelhaul.directory.Entries
-	(*Entry)(nil),         // 16: keelhaul.directory.Entry
-	(*Cursor)(nil),        // 17: keelhaul.directory.Cursor
-	(*SchemasSwap)(nil),   // 18: keelhaul.directory.SchemasSwap
-	(*StateChange)(nil),   // 19: keelhaul.directory.StateChange
-	(*Answer)(nil),        // 20: keelhaul.directory.Answer
-	(*Counters)(nil),      // 21: keelhaul.directory.Counters
-	(*Usage)(nil),         // 22: keelhaul.directory.Usage
-	(*Sweep)(nil),         // 23: keelhaul.directory.Sweep
-	(*Tally)(nil),         // 24: keelhaul.directory.Tally
-	(*Holding)(nil),       // 25: keelhaul.directory.Holding
-	(*Bridge)(nil),        // 26: keelhaul.directory.Bridge
-	(*ParentLog)(nil),     // 27: keelhaul.directory.ParentLog
-	(*Mark)(nil),          // 28: keelhaul.directory.Mark
-	(*Range)(nil),         // 29: keelhaul.directory.Range
+	(*Standby)(nil),       // 2: keelhaul.directory.Standby
+	(*Archiving)(nil),     // 3: keelhaul.directory.Archiving
+	(*Schemas)(nil),       // 4: keelhaul.directory.Schemas
+	(*Member)(nil),        // 5: keelhaul.directory.Member
+	(*Shard)(nil),         // 6: keelhaul.directory.Shard
+	(*Promise)(nil),       // 7: keelhaul.directory.Promise
+	(*ServiceHolds)(nil),  // 8: keelhaul.directory.ServiceHolds
+	(*ServiceHold)(nil),   // 9: keelhaul.directory.ServiceHold
+	(*Report)(nil),        // 10: keelhaul.directory.Report
+	(*Reports)(nil),       // 11: keelhaul.directory.Reports
+	(*Request)(nil),       // 12: keelhaul.directory.Request
+	(*Greeting)(nil),      // 13: keelhaul.directory.Greeting
+	(*History)(nil),       // 14: keelhaul.directory.History
+	(*SetAsideStore)(nil), // 15: keelhaul.directory.SetAsideStore
+	(*Entries)(nil),       // 16: keelhaul.directory.Entries
+	(*Entry)(nil),         // 17: keelhaul.directory.Entry
+	(*Cursor)(nil),        // 18: keelhaul.directory.Cursor
+	(*SchemasSwap)(nil),   // 19: keelhaul.directory.SchemasSwap
+	(*StateChange)(nil),   // 20: keelhaul.directory.StateChange
+	(*Answer)(nil),        // 21: keelhaul.directory.Answer
+	(*Counters)(nil),      // 22: keelhaul.directory.Counters
+	(*Usage)(nil),         // 23: keelhaul.directory.Usage
+	(*Sweep)(nil),         // 24: keelhaul.directory.Sweep
+	(*Tally)(nil),         // 25: keelhaul.directory.Tally
+	(*Holding)(nil),       // 26: keelhaul.directory.Holding
+	(*Bridge)(nil),        // 27: keelhaul.directory.Bridge
+	(*ParentLog)(nil),     // 28: keelhaul.directory.ParentLog
+	(*Mark)(nil),          // 29: keelhaul.directory.Mark
+	(*Range)(nil),         // 30: keelhaul.directory.Range
 }
 var file_internal_cluster_directory_directorypb_directory_proto_depIdxs = []int32{
 	1,  // 0: keelhaul.directory.Update.settings:type_name -> keelhaul.directory.Settings
-	3,  // 1: keelhaul.directory.Update.schemas:type_name -> keelhaul.directory.Schemas
-	4,  // 2: keelhaul.directory.Update.members:type_name -> keelhaul.directory.Member
-	5,  // 3: keelhaul.directory.Update.shards:type_name -> keelhaul.directory.Shard
-	7,  // 4: keelhaul.directory.Settings.service_holds:type_name -> keelhaul.directory.ServiceHolds
-	2,  // 5: keelhaul.directory.Settings.archive:type_name -> keelhaul.directory.Archiving
-	6,  // 6: keelhaul.directory.Shard.promised:type_name -> keelhaul.directory.Promise
-	9,  // 7: keelhaul.directory.Reports.reports:type_name -> keelhaul.directory.Report
-	10, // 8: keelhaul.directory.Request.keeps:type_name -> keelhaul.directory.Reports
-	15, // 9: keelhaul.directory.Request.sum:type_name -> keelhaul.directory.Entries
-	12, // 10: keelhaul.directory.Request.greet:type_name -> keelhaul.directory.Greeting
-	4,  // 11: keelhaul.directory.Request.admit:type_name -> keelhaul.directory.Member
-	9,  // 12: keelhaul.directory.Request.report:type_name -> keelhaul.directory.Report
-	19, // 13: keelhaul.directory.Request.set_state:type_name -> keelhaul.directory.StateChange
-	0,  // 14: keelhaul.directory.Request.amend:type_name -> keelhaul.directory.Update
-	18, // 15: keelhaul.directory.Request.swap_schemas:type_name -> keelhaul.directory.SchemasSwap
-	2,  // 16: keelhaul.directory.Request.archive:type_name -> keelhaul.directory.Archiving
-	8,  // 17: keelhaul.directory.Request.service_hold:type_name -> keelhaul.directory.ServiceHold
-	17, // 18: keelhaul.directory.Request.page:type_name -> keelhaul.directory.Cursor
-	13, // 19: keelhaul.directory.Greeting.own:type_name -> keelhaul.directory.History
-	13, // 20: keelhaul.directory.Greeting.met:type_name -> keelhaul.directory.History
-	16, // 21: keelhaul.directory.Entries.entries:type_name -> keelhaul.directory.Entry
-	12, // 22: keelhaul.directory.Answer.greeting:type_name -> keelhaul.directory.Greeting
-	0,  // 23: keelhaul.directory.Answer.update:type_name -> keelhaul.directory.Update
-	25, // 24: keelhaul.directory.Answer.holdings:type_name -> keelhaul.directory.Holding
-	21, // 25: keelhaul.directory.Answer.counters:type_name -> keelhaul.directory.Counters
-	14, // 26: keelhaul.directory.Answer.stores:type_name -> keelhaul.directory.SetAsideStore
-	17, // 27: keelhaul.directory.Answer.next_page:type_name -> keelhaul.directory.Cursor
-	22, // 28: keelhaul.directory.Counters.usage:type_name -> keelhaul.directory.Usage
-	24, // 29: keelhaul.directory.Counters.tallies:type_name -> keelhaul.directory.Tally
-	23, // 30: keelhaul.directory.Counters.sweeps:type_name -> keelhaul.directory.Sweep
-	9,  // 31: keelhaul.directory.Holding.report:type_name -> keelhaul.directory.Report
-	29, // 32: keelhaul.directory.Holding.unreadable:type_name -> keelhaul.directory.Range
-	28, // 33: keelhaul.directory.Holding.log:type_name -> keelhaul.directory.Mark
-	27, // 34: keelhaul.directory.Holding.parents:type_name -> keelhaul.directory.ParentLog
-	26, // 35: keelhaul.directory.Holding.bridges:type_name -> keelhaul.directory.Bridge
-	29, // 36: keelhaul.directory.Bridge.range:type_name -> keelhaul.directory.Range
-	28, // 37: keelhaul.directory.Bridge.since:type_name -> keelhaul.directory.Mark
-	28, // 38: keelhaul.directory.ParentLog.log:type_name -> keelhaul.directory.Mark
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	4,  // 1: keelhaul.directory.Update.schemas:type_name -> keelhaul.directory.Schemas
+	5,  // 2: keelhaul.directory.Update.members:type_name -> keelhaul.directory.Member
+	6,  // 3: keelhaul.directory.Update.shards:type_name -> keelhaul.directory.Shard
+	8,  // 4: keelhaul.directory.Settings.service_holds:type_name -> keelhaul.directory.ServiceHolds
+	3,  // 5: keelhaul.directory.Settings.archive:type_name -> keelhaul.directory.Archiving
+	2,  // 6: keelhaul.directory.Settings.standby:type_name -> keelhaul.directory.Standby
+	7,  // 7: keelhaul.directory.Shard.promised:type_name -> keelhaul.directory.Promise
+	10, // 8: keelhaul.directory.Reports.reports:type_name -> keelhaul.directory.Report
+	11, // 9: keelhaul.directory.Request.keeps:type_name -> keelhaul.directory.Reports
+	16, // 10: keelhaul.directory.Request.sum:type_name -> keelhaul.directory.Entries
+	13, // 11: keelhaul.directory.Request.greet:type_name -> keelhaul.directory.Greeting
+	5,  // 12: keelhaul.directory.Request.admit:type_name -> keelhaul.directory.Member
+	10, // 13: keelhaul.directory.Request.report:type_name -> keelhaul.directory.Report
+	20, // 14: keelhaul.directory.Request.set_state:type_name -> keelhaul.directory.StateChange
+	0,  // 15: keelhaul.directory.Request.amend:type_name -> keelhaul.directory.Update
+	19, // 16: keelhaul.directory.Request.swap_schemas:type_name -> keelhaul.directory.SchemasSwap
+	3,  // 17: keelhaul.directory.Request.archive:type_name -> keelhaul.directory.Archiving
+	9,  // 18: keelhaul.directory.Request.service_hold:type_name -> keelhaul.directory.ServiceHold
+	18, // 19: keelhaul.directory.Request.page:type_name -> keelhaul.directory.Cursor
+	14, // 20: keelhaul.directory.Greeting.own:type_name -> keelhaul.directory.History
+	14, // 21: keelhaul.directory.Greeting.met:type_name -> keelhaul.directory.History
+	17, // 22: keelhaul.directory.Entries.entries:type_name -> keelhaul.directory.Entry
+	13, // 23: keelhaul.directory.Answer.greeting:type_name -> keelhaul.directory.Greeting
+	0,  // 24: keelhaul.directory.Answer.update:type_name -> keelhaul.directory.Update
+	26, // 25: keelhaul.directory.Answer.holdings:type_name -> keelhaul.directory.Holding
+	22, // 26: keelhaul.directory.Answer.counters:type_name -> keelhaul.directory.Counters
+	15, // 27: keelhaul.directory.Answer.stores:type_name -> keelhaul.directory.SetAsideStore
+	18, // 28: keelhaul.directory.Answer.next_page:type_name -> keelhaul.directory.Cursor
+	23, // 29: keelhaul.directory.Counters.usage:type_name -> keelhaul.directory.Usage
+	25, // 30: keelhaul.directory.Counters.tallies:type_name -> keelhaul.directory.Tally
+	24, // 31: keelhaul.directory.Counters.sweeps:type_name -> keelhaul.directory.Sweep
+	10, // 32: keelhaul.directory.Holding.report:type_name -> keelhaul.directory.Report
+	30, // 33: keelhaul.directory.Holding.unreadable:type_name -> keelhaul.directory.Range
+	29, // 34: keelhaul.directory.Holding.log:type_name -> keelhaul.directory.Mark
+	28, // 35: keelhaul.directory.Holding.parents:type_name -> keelhaul.directory.ParentLog
+	27, // 36: keelhaul.directory.Holding.bridges:type_name -> keelhaul.directory.Bridge
+	30, // 37: keelhaul.directory.Bridge.range:type_name -> keelhaul.directory.Range
+	29, // 38: keelhaul.directory.Bridge.since:type_name -> keelhaul.directory.Mark
+	29, // 39: keelhaul.directory.ParentLog.log:type_name -> keelhaul.directory.Mark
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_directory_directorypb_directory_proto_init() }
@@ -3279,7 +3417,7 @@ func file_internal_cluster_directory_directorypb_directory_proto_init() {
 	if File_internal_cluster_directory_directorypb_directory_proto != nil {
 		return
 	}
-	file_internal_cluster_directory_directorypb_directory_proto_msgTypes[11].OneofWrappers = []any{
+	file_internal_cluster_directory_directorypb_directory_proto_msgTypes[12].OneofWrappers = []any{
 		(*Request_Pull)(nil),
 		(*Request_Nudge)(nil),
 		(*Request_Reserve)(nil),
@@ -3300,6 +3438,7 @@ func file_internal_cluster_directory_directorypb_directory_proto_init() {
 		(*Request_FinishRestore)(nil),
 		(*Request_FinishUnheld)(nil),
 		(*Request_Archive)(nil),
+		(*Request_Mirror)(nil),
 		(*Request_ReleaseCalls)(nil),
 		(*Request_SettleCalls)(nil),
 		(*Request_SettleAllLosses)(nil),
@@ -3313,7 +3452,7 @@ func file_internal_cluster_directory_directorypb_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_directory_directorypb_directory_proto_rawDesc), len(file_internal_cluster_directory_directorypb_directory_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,240 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/keelhaul/keelhaul/internal/archive"
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/wake"
+	"github.com/keelhaul/keelhaul/internal/ops/backup"
+)
+
+func (c *cli) standbyCommand() *cobra.Command {
+	var shape api.Init
+	var delay, wait time.Duration
+	cmd := &cobra.Command{
+		Use:   "standby PLACE --nodes N",
+		Short: "Found a cluster that follows another's archive",
+		Long: `Standby takes the place of init, on N nodes with empty data folders that run the primary's
+program. They load the archive in PLACE, with their own credentials, and then keep up with
+its newest cut. They serve nothing until "keelhaul promote". The command may be repeated.
+
+With --delay they stay that far behind, so that "promote --at" can quickly go back to before
+a mistake. A promotion to the newest cut must then first apply that much.`,
+		Example: "  keelhaul --url https://west-1:7700 standby s3://west/parcelwise --nodes 5",
+		Args:    cobra.ExactArgs(1),
+	}
+	flags := cmd.Flags()
+	flags.IntVar(&shape.Nodes, "nodes", 0, "how many nodes to wait for")
+	flags.IntVar(&shape.Replicas, "replicas", 0, "copies of each shard (default 3)")
+	flags.DurationVar(&delay, "delay", 0, "how old a cut must be to be applied")
+	flags.DurationVar(&wait, "wait", 10*time.Minute, "how long to wait for the nodes, and then for their first cut")
+	_ = cmd.MarkFlagRequired("nodes")
+	cmd.AddCommand(c.standbyStatusCommand())
+	return onArchive(cmd, func(ctx context.Context, a *archive.Archive, args []string) error {
+		if shape.Nodes < 1 || delay < 0 {
+			return usagef("--nodes must be at least 1, and --delay cannot be negative")
+		}
+		place, err := absolutePlace(args[0])
+		if err != nil {
+			return err
+		}
+		request, err := backup.StandbyInit(ctx, a, strings.TrimRight(place, "/"), delay, shape)
+		if err != nil {
+			return err
+		}
+		ctx, cancel := context.WithTimeout(ctx, wait)
+		defer cancel()
+		if err := c.foundStandby(ctx, request); err != nil {
+			return err
+		}
+		s, err := c.awaitStandby(ctx, func(s api.StandbyStatus) bool {
+			return s.AppliedMs != 0 || s.DelayMs > 0 && s.NewestCut.FromMs != 0
+		})
+		if err != nil {
+			return fmt.Errorf("the standby is founded, and goes on by itself, but %w", err)
+		}
+		return c.print(s, func(w io.Writer) { showStandby(w, s) })
+	})
+}
+
+// foundStandby also succeeds if an earlier run has.
+func (c *cli) foundStandby(ctx context.Context, request api.Init) error {
+	err := c.foundUnlessRestoring(ctx, request)
+	if err != nil && !api.HasCode(err, api.CodeAlreadyInitialized) {
+		return err
+	}
+	s, err := c.askStandby(ctx)
+	if err != nil && !api.HasCode(err, api.CodeConflict) {
+		return err
+	}
+	wanted := request.Restore.Standby
+	if s.Place != wanted.Place || s.BeganMs != wanted.BeganMs || s.DelayMs != wanted.DelayMs {
+		return api.Errorf(api.CodeConflict, "the nodes belong to a cluster that is no standby of this archive with "+
+			"this --delay; found one on nodes with empty data folders")
+	}
+	return nil
+}
+
+func (c *cli) askStandby(ctx context.Context) (s api.StandbyStatus, err error) {
+	err = c.insist(ctx, func(time.Time) error { return c.call(ctx, http.MethodGet, "/v1/standby", nil, &s) })
+	return s, err
+}
+
+// awaitStandby says what it waits for every few seconds. It outlasts the standby's own failovers.
+func (c *cli) awaitStandby(ctx context.Context, done func(api.StandbyStatus) bool) (api.StandbyStatus, error) {
+	const sayEvery = 3 * time.Second
+	waiting := "an answer"
+	for said := time.Now(); ; {
+		s, err := c.askStandby(ctx)
+		switch {
+		case err == nil && done(s), err != nil && !transient(err) && ctx.Err() == nil:
+			return s, err
+		case err == nil && s.State == api.StandbySuperseded:
+			return s, errors.New("another standby has been promoted")
+		case err == nil:
+			waiting = fmt.Sprintf("the shards to reach the cut; %d of %d are loading a base", s.Loading, s.Shards)
+			if len(s.Troubles) > 0 {
+				waiting += "; " + s.Troubles[0]
+			}
+		case ctx.Err() == nil:
+			waiting = fmt.Sprintf("an answer (%v)", err)
+		}
+		if time.Since(said) >= sayEvery {
+			fmt.Fprintln(c.log, "Waiting for", waiting)
+			said = time.Now()
+		}
+		if !wake.After(ctx, initPoll) {
+			return s, fmt.Errorf("the command gave up waiting for %s; see `keelhaul standby status`", waiting)
+		}
+	}
+}
+
+func (c *cli) standbyStatusCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "status",
+		Short: "Show how far a standby has come, and what a promotion would lose",
+		Long:  "Status asks the standby's nodes. Ages are by this machine's clock.",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			s, err := c.askStandby(cmd.Context())
+			if err != nil {
+				return err
+			}
+			return c.print(s, func(w io.Writer) { showStandby(w, s) })
+		},
+	}
+}
+
+func stampMs(ms int64) string { return archive.Stamp(time.UnixMilli(ms)) }
+
+func ageOfMs(ms int64) time.Duration {
+	return time.Since(time.UnixMilli(ms)).Round(100 * time.Millisecond)
+}
+
+func showStandby(w io.Writer, s api.StandbyStatus) {
+	row(w, "Standby of", fmt.Sprintf("cluster %s, by %s", s.Primary, s.Place))
+	row(w, "State", string(s.State))
+	if s.DelayMs > 0 {
+		row(w, "Delay", s.Delay().String())
+	}
+	if cut := cmp.Or(s.Promoted, s.Sealed); cut.UntilMs != 0 {
+		row(w, "Goes on from", stampMs(cut.UntilMs))
+	} else if s.NewestCut.UntilMs != 0 {
+		row(w, "Newest cut", fmt.Sprintf("%s, %v old", stampMs(s.NewestCut.UntilMs), ageOfMs(s.NewestCut.FromMs)))
+		row(w, "Last written", fmt.Sprintf("%v ago", ageOfMs(s.WrittenMs)))
+	}
+	if s.AppliedMs != 0 {
+		row(w, "Applied", fmt.Sprintf("%s, the oldest as of %v ago", count(s.Shards, "shard"), ageOfMs(s.AppliedMs)))
+	} else if s.Loading > 0 {
+		row(w, "Loading", fmt.Sprintf("%d of %s", s.Loading, count(s.Shards, "shard")))
+	}
+	for _, trouble := range s.Troubles {
+		row(w, "Held up", trouble)
+	}
+}
+
+func (c *cli) promoteCommand() *cobra.Command {
+	var request api.Promote
+	var cut cutFlags
+	var wait time.Duration
+	cmd := &cobra.Command{
+		Use:   "promote",
+		Short: "Make a standby its primary's successor",
+		Long: `Promote seals the archive, and opens the standby at its newest cut. All that the primary
+did after that cut is lost, and calls are held until "keelhaul calls release". It cannot
+be undone. Once the seal is written the standby needs no command, and this may be repeated.
+
+The primary stops for good when it reads the seal, but one that runs and cannot reach the
+archive goes on working. So stop all of its nodes, or make sure that they are down, and
+say so with --primary-is-down. Without that, promote only shows what it would lose.`,
+		Example: "  keelhaul --url https://west-1:7700 promote --primary-is-down",
+		Args:    cobra.NoArgs,
+	}
+	flags := cmd.Flags()
+	flags.BoolVar(&request.PrimaryIsDown, "primary-is-down", false, "your word that no node of the primary runs")
+	flags.BoolVar(&request.ReleaseCalls, "release-calls", false,
+		"let calls leave at once, although some may repeat those of lost turns")
+	flags.DurationVar(&wait, "wait", 10*time.Minute, "how long to wait for the cluster to serve")
+	cut.addAt(flags)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if !cut.at.IsZero() && !cut.at.Equal(archive.Latest) {
+			request.AtMs = max(cut.at.UnixMilli(), 1)
+		}
+		s, err := c.askStandby(cmd.Context())
+		if err != nil {
+			return err
+		}
+		if s.State == api.StandbyFollowing {
+			showStandby(c.log, s)
+		}
+		if !request.PrimaryIsDown {
+			return usagef("nothing was done; stop every node of the primary, and then add --primary-is-down")
+		}
+		return c.promote(cmd.Context(), request, wait)
+	}
+	return cmd
+}
+
+func (c *cli) promote(ctx context.Context, request api.Promote, wait time.Duration) error {
+	began := time.Now()
+	var cut api.CutTimes
+	if err := c.insist(ctx, func(time.Time) error {
+		return c.call(ctx, http.MethodPost, "/v1/standby/promote", request, &cut)
+	}); err != nil {
+		return err
+	}
+	fmt.Fprintf(c.log, "The archive is sealed. The cut has all that was acknowledged before %s.\n", stampMs(cut.FromMs))
+	ctx, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	var cluster api.Cluster
+	s, err := c.awaitStandby(ctx, func(s api.StandbyStatus) bool {
+		if s.State != api.StandbyPromoted {
+			return false
+		}
+		view, err := c.view(ctx)
+		cluster = view
+		return err == nil && !view.Restoring && view.Waiting == ""
+	})
+	if err != nil {
+		return fmt.Errorf("the promotion goes on by itself, but %w", err)
+	}
+	if cluster.CallsHeld != "" {
+		fmt.Fprintln(c.log, heldNotice)
+	}
+	fmt.Fprintf(c.log, "`keelhaul archive lost %s --at %s` lists the erasures and calls that this cluster has "+
+		"forgotten.\nStart its own archive in a new place.\n", s.Place, stampMs(cut.UntilMs))
+	return c.print(s, func(w io.Writer) {
+		fmt.Fprintf(w, "Cluster %s serves, after %v, from the cut at %s.\n", cluster.ID,
+			time.Since(began).Round(10*time.Millisecond), stampMs(cut.UntilMs))
+	})
+}

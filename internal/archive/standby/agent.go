@@ -1,0 +1,264 @@
+// Package standby keeps a cluster at the newest cut of another's archive, and makes it that one's successor.
+//
+// A standby is a restore that does not finish. Its shards have no hosts, so it takes no turn, fires no timer and
+// makes no call. The two clusters never talk.
+//
+//   - Every node watches the archive for the cut to aim at (watcher.go).
+//   - Each shard's leader proposes a base and then the archived entries, one for one, and the ordinary machine applies
+//     them on every replica. The machine stops at the cut (follower.go, and package journal's standby.go).
+//   - A promotion writes a seal as the archive's next record (promote.go). All that follows needs no operator.
+//   - The directory's leader copies the primary's settings and splits. Once every shard has reached the
+//     sealed cut, it ends the restore (coordinator.go).
+//
+// Whatever a shard has, it can reach any cut by loading that cut's base. That is the one answer to a new generation,
+// to a log that was pruned or damaged, and to a seal that names an earlier cut.
+package standby
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/env"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
+	"github.com/keelhaul/keelhaul/internal/cluster/placement"
+	"github.com/keelhaul/keelhaul/internal/replication"
+	"github.com/keelhaul/keelhaul/internal/storage/objects"
+	"github.com/keelhaul/keelhaul/internal/transport"
+)
+
+// Config is what an [Agent] needs.
+type Config struct {
+	Env       env.Env
+	Self      ident.Node
+	Transport *transport.Transport
+	// OpenStore is [objects.Open], but for simulations.
+	OpenStore func(place string) (objects.Store, error)
+
+	Table   func() *placement.Table
+	Changed func() <-chan struct{} // closed at the table's next change
+	// Mirror brings the table in line with the primary's, and may end the standing by.
+	Mirror func(context.Context, api.Mirror) error
+	Alive  func(ident.Node) bool
+	// Now is the time of day that most nodes agree with.
+	Now func() time.Time
+	// Room fails if a shard's disks cannot take those bytes now.
+	Room func(ident.Shard, []byte) error
+	// Judge fails if a cluster with that record of schemas would refuse this node's program.
+	Judge func(schemas string) error
+}
+
+// Agent is one node's part in a standby. It does nothing in any other cluster.
+type Agent struct {
+	cfg     Config
+	watcher *watcher
+	loading chan struct{} // bounds the parts of bases that are in memory
+
+	mu        sync.Mutex
+	followers map[*follower]bool
+}
+
+// partsAtOnce lets one part be fetched while another is replicated.
+const partsAtOnce = 2
+
+// New registers with the transport, and for metrics.
+func New(c Config) *Agent {
+	a := &Agent{
+		cfg: c, watcher: newWatcher(c), loading: make(chan struct{}, partsAtOnce), followers: map[*follower]bool{},
+	}
+	c.Transport.HandleCall(transport.KindStandby, func(_ ident.Node, _ []byte, reply func([]byte)) {
+		encoded, _ := json.Marshal(a.account()) // plain structs
+		reply(encoded)
+	})
+	promauto.With(c.Env.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "keelhaul_standby_lag_seconds",
+		Help: "How late the oldest cut is among the standby's shards that the node leads; 0 in any other cluster.",
+	}, func() float64 {
+		if r := a.Report(); r != nil {
+			return float64(r.LagMs) / 1000
+		}
+		return 0
+	})
+	return a
+}
+
+// Run watches the archive while the cluster stands by, and returns by the end of ctx.
+func (a *Agent) Run(ctx context.Context) {
+	for changed := a.cfg.Changed(); a.cfg.Table() == nil; changed = a.cfg.Changed() {
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return
+		}
+	}
+	a.whileStandingBy(ctx, a.watcher.run)
+}
+
+// Lead does what the leader of a group owes a standby. It returns once the lead or the standing by is over.
+func (a *Agent) Lead(l *replication.Lead) {
+	if l.Descriptor().Shard == ident.Directory {
+		c := &coordinator{Config: a.cfg, watcher: a.watcher, survey: a.survey}
+		a.whileStandingBy(l.Context(), c.run)
+		return
+	}
+	a.whileStandingBy(l.Context(), func(ctx context.Context) {
+		f := newFollower(a.cfg, l, a.watcher, a.loading)
+		a.mu.Lock()
+		a.followers[f] = true
+		a.mu.Unlock()
+		f.run(ctx)
+		a.mu.Lock()
+		delete(a.followers, f)
+		a.mu.Unlock()
+	})
+}
+
+// whileStandingBy gives work a context that also ends with the promotion.
+func (a *Agent) whileStandingBy(ctx context.Context, work func(context.Context)) {
+	if !a.cfg.Table().StandsBy() {
+		return
+	}
+	ctx, end := context.WithCancel(ctx)
+	defer end()
+	go func() {
+		defer end()
+		for changed := a.cfg.Changed(); a.cfg.Table().StandsBy(); changed = a.cfg.Changed() {
+			select {
+			case <-changed:
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	work(ctx)
+}
+
+// account is how one node stands. It travels as JSON.
+type account struct {
+	Shards []standing
+	// Trouble is with the archive. Unfit says why the node could not host the cut that it aims at.
+	Trouble, Unfit string
+}
+
+func (a *Agent) account() (own account) {
+	a.mu.Lock()
+	followers := slices.Collect(maps.Keys(a.followers))
+	a.mu.Unlock()
+	for _, f := range followers {
+		own.Shards = append(own.Shards, f.standing())
+	}
+	slices.SortFunc(own.Shards, byStart)
+	view, _ := a.watcher.look()
+	own.Trouble = view.trouble
+	if view.aim != nil {
+		own.Unfit = view.aim.unfit
+	}
+	return own
+}
+
+// surveyTimeout bounds the wait for a node that is alive by gossip, and does not answer.
+const surveyTimeout = time.Second
+
+// survey asks every living node how it stands.
+func (a *Agent) survey(ctx context.Context) (s survey) {
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout+a.cfg.Transport.Slack())
+	defer cancel()
+	members := a.cfg.Table().Members
+	accounts := make([]account, len(members))
+	var asking sync.WaitGroup
+	for i, m := range members {
+		if m.ID == a.cfg.Self {
+			accounts[i] = a.account()
+		} else if a.cfg.Alive(m.ID) {
+			asking.Go(func() {
+				if answer, err := a.cfg.Transport.Call(ctx, m.ID, transport.KindStandby, nil); err == nil {
+					_ = json.Unmarshal(answer, &accounts[i]) // without it, its shards count as having no leader
+				}
+			})
+		}
+	}
+	asking.Wait()
+	for i, m := range members {
+		s.add(m.Name, accounts[i])
+	}
+	return s
+}
+
+// Report is nil unless the cluster stands by.
+func (a *Agent) Report() *api.StandbyReport {
+	t := a.cfg.Table()
+	if t == nil || !t.StandsBy() {
+		return nil
+	}
+	own, now := a.account(), a.cfg.Now().UnixMilli()
+	view, _ := a.watcher.look()
+	allowed := t.Standby.DelayMs
+	if view.newest != nil {
+		allowed += view.newest.Schedule.CutEveryMs
+	}
+	var s survey
+	s.add(t.Member(a.cfg.Self).Name, own)
+	r := &api.StandbyReport{Place: t.Standby.Place, Troubles: s.troubles()}
+	for _, shard := range own.Shards {
+		if shard.CutMs == 0 {
+			r.Loading++
+			r.LagMs = max(r.LagMs, now-shard.LedSinceMs)
+		} else {
+			r.LagMs = max(r.LagMs, now-shard.CutMs-allowed)
+		}
+	}
+	return r
+}
+
+// Status asks all nodes. Its errors are [*api.Error].
+func (a *Agent) Status(ctx context.Context) (api.StandbyStatus, error) {
+	t, err := a.standbyTable()
+	if err != nil {
+		return api.StandbyStatus{}, err
+	}
+	status := api.StandbyStatus{Standby: t.Standby, State: api.StandbyPromoted, Shards: len(t.Shards)}
+	status.Edges = nil
+	if !t.StandsBy() {
+		return status, nil
+	}
+	s := a.survey(ctx)
+	status.State, status.Troubles = api.StandbyFollowing, s.troubles()
+	status.Loading, status.AppliedMs = s.progress()
+	if err := s.leaderless(); err != nil {
+		status.Troubles = append(status.Troubles, err.Error())
+	}
+	view, _ := a.watcher.look()
+	if view.newest == nil {
+		return status, nil
+	}
+	status.NewestCut, status.WrittenMs = timesOf(view.newest.Cut), view.newest.Time.UnixMilli()
+	switch seal := view.newest.Seal; {
+	case seal == nil:
+	case seal.Successor == t.Cluster:
+		status.State, status.Sealed = api.StandbyPromoting, timesOf(seal.Cut)
+	default:
+		status.State = api.StandbySuperseded
+	}
+	return status, nil
+}
+
+func (a *Agent) standbyTable() (*placement.Table, error) {
+	t := a.cfg.Table()
+	if t == nil || t.Standby.Place == "" {
+		const advice = "give the --url of one of the standby's nodes, or found one with `keelhaul standby`"
+		return nil, api.Errorf(api.CodeConflict, "this node is in no standby; %s", advice)
+	}
+	return t, nil
+}
+
+func describeShard(r ident.Range) string {
+	return fmt.Sprintf("the shard of slices %d to %d", r.Start, r.End-1)
+}
