@@ -31,7 +31,7 @@ func newArchiveAgent(l *life) *shipping.Agent {
 
 func newStandbyAgent(l *life, release gate.Release) *standby.Agent {
 	return standby.New(standby.Config{
-		Env: l.cfg.Env, Self: l.self.ID, Transport: l.transport, OpenStore: l.cfg.openStore,
+		Env: l.cfg.Env, Self: l.self.ID, Name: l.cfg.Name, Transport: l.transport, OpenStore: l.cfg.openStore,
 		Table: l.directory.Table, Changed: l.directory.Changed, Alive: aliveIn(l), Now: agreedTime(l),
 		Mirror: func(ctx context.Context, m api.Mirror) error { return directory.Mirror(ctx, l.directory, m) },
 		Room:   func(shard ident.Shard, bytes []byte) error { return l.roomToLoad(shard, api.Cargo{Rows: bytes}) },

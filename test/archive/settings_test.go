@@ -12,13 +12,14 @@ import (
 	"github.com/keelhaul/keelhaul/test/must"
 )
 
+func providePayments(n *memcluster.Node) {
+	pay := func(context.Context, string, freight.Debit) (none freight.DebitReceipt, _ error) { return none, nil }
+	n.Config.Services = must.Get(actor.Services(freight.Payments.Provide(pay, actor.Limits{})))
+}
+
 // The one base is from before the changes, so only the log can tell which history has expired since.
 func TestACutKeepsAServicesHoldAndAChangedRetention(t *testing.T) {
-	pay := func(context.Context, string, freight.Debit) (none freight.DebitReceipt, _ error) { return none, nil }
-	provide := func(n *memcluster.Node) {
-		n.Config.Services = must.Get(actor.Services(freight.Payments.Provide(pay, actor.Limits{})))
-	}
-	tellWith(t, provide, `"retention_ms": 70000`, func(s *story) {
+	tellWith(t, providePayments, `"retention_ms": 70000`, func(s *story) {
 		s.start()
 		s.cut()
 		s.charge(20 * time.Second)

@@ -3,6 +3,7 @@ package membucket
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -22,16 +23,19 @@ type Bucket struct {
 	mu      sync.Mutex
 	files   map[string][]byte
 	weather Weather
+	shown   *Bucket // unless nil, the one whose files are reached in place of these
 }
 
 // Weather is how a bucket treats those who reach it through [Bucket.Remote].
 type Weather struct {
-	Rand  *rand.Rand    // needed for any of the rest but Silent
+	Rand  *rand.Rand    // needed for any of the rest but the silences
 	Delay time.Duration // at most, before a request and again before its answer
 	// Fails is the share of requests that fail. Half of those writes are made all the same, some of them seconds later.
 	Fails float64
 	// Silent has each request wait until its caller gives up.
 	Silent bool
+	// SilentToWrites does so only with writes.
+	SilentToWrites bool
 }
 
 // Set changes the weather.
@@ -39,6 +43,13 @@ func (b *Bucket) Set(w Weather) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.weather = w
+}
+
+// Show has [Bucket.Remote] lead to another bucket's files, in this one's weather.
+func (b *Bucket) Show(other *Bucket) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.shown = other
 }
 
 // Files returns a copy of what the bucket holds. The contents must not be changed.
@@ -120,14 +131,20 @@ type remote struct {
 // ErrAway is the failure that the weather brings.
 var ErrAway = errors.New("the bucket does not answer")
 
-func (r remote) do(ctx context.Context, request func() error) error {
+func (r remote) files() *Bucket {
+	r.bucket.mu.Lock()
+	defer r.bucket.mu.Unlock()
+	return cmp.Or(r.bucket.shown, r.bucket)
+}
+
+func (r remote) do(ctx context.Context, writes bool, request func() error) error {
 	r.bucket.mu.Lock()
 	w := r.bucket.weather
 	r.bucket.mu.Unlock()
 	switch {
 	case r.dead != nil && r.dead():
 		return ErrAway
-	case w.Silent:
+	case w.Silent, w.SilentToWrites && writes:
 		<-ctx.Done()
 		return ErrAway
 	case w.Rand == nil:
@@ -152,15 +169,15 @@ func (r remote) do(ctx context.Context, request func() error) error {
 
 func (r remote) Put(ctx context.Context, name string, data []byte) error {
 	data = bytes.Clone(data)
-	return r.do(ctx, func() error { return r.bucket.Put(ctx, name, data) })
+	return r.do(ctx, true, func() error { return r.files().Put(ctx, name, data) })
 }
 
 func (r remote) Create(ctx context.Context, name string, data []byte) error {
 	data = bytes.Clone(data)
-	return r.do(ctx, func() error { return r.bucket.Create(ctx, name, data) })
+	return r.do(ctx, true, func() error { return r.files().Create(ctx, name, data) })
 }
 
-func (r remote) Probe(ctx context.Context) error { return r.do(ctx, func() error { return nil }) }
+func (r remote) Probe(ctx context.Context) error { return r.do(ctx, false, func() error { return nil }) }
 
 func (r remote) Get(ctx context.Context, name string, limit int64) ([]byte, error) {
 	return r.GetRange(ctx, name, 0, limit)
@@ -170,14 +187,14 @@ func (r remote) GetRange(ctx context.Context, name string, offset, limit int64) 
 	if err := r.Probe(ctx); err != nil {
 		return nil, err
 	}
-	return r.bucket.GetRange(ctx, name, offset, limit)
+	return r.files().GetRange(ctx, name, offset, limit)
 }
 
 func (r remote) List(ctx context.Context, dir string) ([]string, error) {
 	if err := r.Probe(ctx); err != nil {
 		return nil, err
 	}
-	return r.bucket.List(ctx, dir)
+	return r.files().List(ctx, dir)
 }
 
 func (remote) Delete(context.Context, string) error { return fs.ErrPermission }

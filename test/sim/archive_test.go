@@ -50,8 +50,12 @@ func TestArchivesUnderFaults(t *testing.T) {
 	}
 }
 
-// The recorder's link to one node is slow. So that node's shards hear of most epochs from mail and receipts first.
 func TestArchivedCutsAgreeAboutMailWhenTicksAreLate(t *testing.T) {
+	playArchived(t, lateTicks(), func(a *archived) { a.calm, a.samples = true, 40 })
+}
+
+// lateTicks slows the recorder's link to one node. So that node's shards hear of most epochs from mail and receipts first.
+func lateTicks() Scenario {
 	scenario := Scenario{
 		Seed: 1, Nodes: 3, Founders: 3, Replicas: 3, Shards: 9, Rate: 150,
 		Network: memnet.LAN, SyncTime: time.Millisecond,
@@ -66,7 +70,7 @@ func TestArchivedCutsAgreeAboutMailWhenTicksAreLate(t *testing.T) {
 		scenario.Rounds = append(scenario.Rounds,
 			Round{Storm: true, Faults: []Fault{{Kind: slowLink, Victims: link, For: 6 * time.Second}}})
 	}
-	playArchived(t, scenario, func(a *archived) { a.calm, a.samples = true, 40 })
+	return scenario
 }
 
 func TestAnArchiveFollowsSplitsWithoutNewBases(t *testing.T) {

@@ -164,7 +164,9 @@ func (d *drill) destroy() {
 	d.destroyed = d.now()
 	d.reached.Store(d.fresh)
 	for _, m := range d.fresh.machines {
-		m.start()
+		if m.process == nil { // a standby runs already
+			m.start()
+		}
 	}
 	time.Sleep(time.Second)
 }
@@ -186,6 +188,11 @@ func (d *drill) restore(ctx context.Context, t tap) error {
 // judge restores the backup, runs the load again, and checks every promise.
 func (d *drill) judge() {
 	d.must(d.restore(d.Context(), func(*http.Request, []byte) {}))
+	d.judgeSuccessor()
+}
+
+// judgeSuccessor is judge for a fresh cluster that has been opened.
+func (d *drill) judgeSuccessor() {
 	d.old.recorder.Fault(checker.Fault{Kind: "disaster", Start: d.unpaid, End: d.now(), Outage: true})
 	d.must(d.fresh.awaitWhole())
 	d.startLoad()

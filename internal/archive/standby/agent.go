@@ -39,6 +39,7 @@ import (
 type Config struct {
 	Env       env.Env
 	Self      ident.Node
+	Name      string
 	Transport *transport.Transport
 	// OpenStore is [objects.Open], but for simulations.
 	OpenStore func(place string) (objects.Store, error)
@@ -78,15 +79,19 @@ func New(c Config) *Agent {
 		encoded, _ := json.Marshal(a.account()) // plain structs
 		reply(encoded)
 	})
-	promauto.With(c.Env.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "keelhaul_standby_lag_seconds",
-		Help: "How late the oldest cut is among the standby's shards that the node leads; 0 in any other cluster.",
-	}, func() float64 {
-		if r := a.Report(); r != nil {
-			return float64(r.LagMs) / 1000
-		}
-		return 0
-	})
+	gauge := func(name, help string, read func(*api.StandbyReport) float64) {
+		promauto.With(c.Env.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 {
+			if r := a.Report(); r != nil {
+				return read(r)
+			}
+			return 0
+		})
+	}
+	gauge("keelhaul_standby_following", "1 in a standby that has not been promoted.",
+		func(*api.StandbyReport) float64 { return 1 })
+	gauge("keelhaul_standby_lag_seconds",
+		"How late the oldest cut is among the standby's shards that the node leads; 0 in any other cluster.",
+		func(r *api.StandbyReport) float64 { return float64(r.LagMs) / 1000 })
 	return a
 }
 
@@ -205,7 +210,7 @@ func (a *Agent) Report() *api.StandbyReport {
 		allowed += view.newest.Schedule.CutEveryMs
 	}
 	var s survey
-	s.add(t.Member(a.cfg.Self).Name, own)
+	s.add(a.cfg.Name, own)
 	r := &api.StandbyReport{Place: t.Standby.Place, Troubles: s.troubles()}
 	for _, shard := range own.Shards {
 		if shard.CutMs == 0 {
