@@ -75,6 +75,8 @@ func (g *Gateway) newRoutes() routes {
 			"/v1/backup/rows":       post("backup_rows", g.readCut),
 			"/v1/archive/start":     post("archive_start", startArchive(g.Archive)),
 			"/v1/archive/stop":      post("archive_stop", stopArchive(g.Archive)),
+			"/v1/standby":           get("standby", showStandby(g.Archive)).to(readers),
+			"/v1/standby/promote":   post("standby_promote", promoteStandby(g.Archive)),
 			"/v1/restore/rows":      post("restore_rows", g.loadRows),
 			"/v1/restore/finish":    post("restore_finish", g.finishRestore),
 			"/v1/mail":              get("mail", g.listForgotten).to(readers),

@@ -113,6 +113,49 @@ func (r region) books() (fees, charged int64) {
 	return fees, charged
 }
 
+// startLoad returns what the clients see, and that recorder's zero.
+func (r region) startLoad() (_ *checker.Recorder, began time.Time, stop func()) {
+	recorder := checker.NewRecorder()
+	began = time.Now().Add(-recorder.Now())
+	config := workload.Config{Recorder: recorder, Credentials: r.Credentials, Shipments: shipments, Accounts: accounts}
+	for _, n := range r.Nodes {
+		config.Nodes = append(config.Nodes, workload.Node{Name: n.Name, URL: n.URL})
+	}
+	load := workload.New(config)
+	ctx, cancel := context.WithCancel(r.t.Context())
+	var loading sync.WaitGroup
+	loading.Go(func() { load.Run(ctx) })
+	return recorder, began, sync.OnceFunc(func() {
+		cancel()
+		loading.Wait()
+		load.Close() // or its last sends would be tried again on the restored cluster
+	})
+}
+
+// wantCut checks that the region has all that was acknowledged before a cut, and each fee with its charge.
+func (r region) wantCut(cut archive.Cut, recorder *checker.Recorder, began time.Time) {
+	positions := map[string]api.State{}
+	for _, s := range recorder.History().Sends {
+		if s.Served() && began.Add(s.Return).Before(cut.From) {
+			if _, known := positions[s.Actor]; !known {
+				positions[s.Actor] = r.read(s.Actor, new(any))
+			}
+			if positions[s.Actor].Position < s.Position {
+				r.t.Fatalf("%+v was acknowledged before the cut %+v, and is lost", s.Exchange, cut)
+			}
+		}
+	}
+	for start := time.Now(); ; time.Sleep(100 * time.Millisecond) {
+		fees, charged := r.books()
+		if charged == fees && fees > 0 {
+			break
+		}
+		if charged > fees || time.Since(start) > patience {
+			r.t.Fatalf("the shipments have fees of %d cents, and the accounts were charged %d", fees, charged)
+		}
+	}
+}
+
 // Under load the cluster loses a node, the bucket for a while, and then all its nodes. The command that restores it is
 // lost too.
 func TestARegionIsRestoredFromS3(t *testing.T) {
@@ -120,21 +163,7 @@ func TestARegionIsRestoredFromS3(t *testing.T) {
 	bucket := startS3(t)
 	r := region{clustertest.Start(t, cluster.Config{Nodes: 3, Shards: 6, Secure: true}), t,
 		clustertest.Build(t, "cmd/keelhaul")}
-	recorder := checker.NewRecorder()
-	began := time.Now().Add(-recorder.Now())
-	config := workload.Config{Recorder: recorder, Credentials: r.Credentials, Shipments: shipments, Accounts: accounts}
-	for _, n := range r.Nodes {
-		config.Nodes = append(config.Nodes, workload.Node{Name: n.Name, URL: n.URL})
-	}
-	load := workload.New(config)
-	ctx, cancel := context.WithCancel(t.Context())
-	var loading sync.WaitGroup
-	loading.Go(func() { load.Run(ctx) })
-	stopLoad := sync.OnceFunc(func() {
-		cancel()
-		loading.Wait()
-		load.Close() // or its last sends would be tried again on the restored cluster
-	})
+	recorder, began, stopLoad := r.startLoad()
 	defer stopLoad()
 
 	r.keelhaul("archive status "+place, 1, "no archive in that place")
@@ -174,24 +203,61 @@ func TestARegionIsRestoredFromS3(t *testing.T) {
 	r.keelhaul(restore, 0, "Restored", "archive lost")
 	r.keelhaul("archive start "+place, 1, "has the archive of cluster")
 
-	cut, positions := r.newestCut(place), map[string]api.State{}
-	for _, s := range recorder.History().Sends {
-		if s.Served() && began.Add(s.Return).Before(cut.From) {
-			if _, known := positions[s.Actor]; !known {
-				positions[s.Actor] = r.read(s.Actor, new(any))
-			}
-			if positions[s.Actor].Position < s.Position {
-				t.Fatalf("%+v was acknowledged before the cut %+v, and is lost", s.Exchange, cut)
-			}
-		}
+	r.wantCut(r.newestCut(place), recorder, began)
+}
+
+// Under load the standby loses a node and the bucket for a while, and then the primary is lost. So is the command
+// that promotes the standby. The primary then comes back.
+func TestAStandbyTakesOverFromS3(t *testing.T) {
+	const place = "s3://west/parcelwise"
+	bucket, cli := startS3(t), clustertest.Build(t, "cmd/keelhaul")
+	east := region{clustertest.Start(t, cluster.Config{Nodes: 3, Shards: 5, Secure: true}), t, cli}
+	west := region{clustertest.Start(t, cluster.Config{Nodes: 3, Secure: true}), t, cli}
+	recorder, began, stopLoad := east.startLoad()
+	defer stopLoad()
+	found := "standby " + place + " --nodes 3"
+	west.keelhaul(found, 1, "no archive in that place")
+	east.keelhaul("archive start "+place+" --wait 3m", 0, "It has a cut")
+	west.keelhaul(found, 1, "empty data folders")
+	for _, n := range west.Nodes {
+		n.Kill()
 	}
-	for start := time.Now(); ; time.Sleep(100 * time.Millisecond) {
-		fees, charged := r.books()
-		if charged == fees && fees > 0 {
+	for _, n := range west.Nodes {
+		must.Do(t, n.EmptyDisk())
+		must.Do(t, n.Start())
+	}
+	west.keelhaul(found, 0, "following", "Applied")
+	west.keelhaul(found, 0, "following")
+	west.keelhaul(found+" --delay 1h", 1, "this --delay")
+	east.keelhaul("promote --primary-is-down", 1, "in no standby")
+	west.keelhaul("promote", 2, "Newest cut", "--primary-is-down")
+
+	west.Nodes[2].Kill()
+	bucket.signal(syscall.SIGSTOP)
+	time.Sleep(3 * time.Second)
+	bucket.signal(syscall.SIGCONT)
+	must.Do(t, west.Nodes[2].Start())
+	east.awaitCut(place)
+	time.Sleep(500 * time.Millisecond)
+	for _, n := range east.Nodes {
+		n.Kill()
+	}
+	stopLoad()
+	const promote = "promote --primary-is-down --timeout 2m"
+	west.killAt(promote, "is sealed")
+	west.keelhaul(promote, 0, "serves", "calls release")
+	west.keelhaul("archive status "+place, 0, "Handed over to")
+	west.wantCut(west.newestCut(place), recorder, began)
+
+	for _, n := range east.Nodes {
+		must.Do(t, n.Start())
+	}
+	for start := time.Now(); ; time.Sleep(200 * time.Millisecond) {
+		said, err := east.command(t.Context(), `send shipment/ann carrier_event {"code":"scan"} --timeout 2s`).CombinedOutput()
+		if err == nil || time.Since(start) > patience {
+			t.Fatalf("the old primary says: %s", said)
+		} else if strings.Contains(string(said), "promoted in place of this one") {
 			break
-		}
-		if charged > fees || time.Since(start) > patience {
-			t.Fatalf("the shipments have fees of %d cents, and the accounts were charged %d", fees, charged)
 		}
 	}
 }
