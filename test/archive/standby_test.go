@@ -30,7 +30,7 @@ func (s *story) standby(nodes int, delay time.Duration, prepare func(*memcluster
 	s.cut()
 	own := *s.Cluster
 	own.Nodes = nil
-	w := &story{Cluster: &own, t: s.t, bucket: new(membucket.Bucket), archive: s.archive, sent: 1_000_000}
+	w := &story{Cluster: &own, t: s.t, bucket: new(membucket.Bucket), archive: s.archive, ids: "west-"}
 	w.bucket.Show(s.bucket)
 	for range nodes {
 		n := s.Add()
@@ -175,7 +175,7 @@ func TestAStandbyServesOnlyOnceItIsPromoted(t *testing.T) {
 		w.start()
 		w.charge(2 * time.Second)
 		w.wantWhole()
-		w.wantFees(s.sent + w.sent - 1_000_000)
+		w.wantFees(s.sent + w.sent)
 	})
 }
 
@@ -269,6 +269,11 @@ func TestAPrimaryThatRunsStopsAtTheSeal(t *testing.T) {
 		time.Sleep(2100 * time.Millisecond)
 		s.wantClosed("promoted in place of this one")
 		s.wantFinding("succeeded", "has stopped")
+		s.refusesStart(http.StatusConflict, "promoted in place of this one", `{"place": "/archive"}`)
+		time.Sleep(2 * time.Minute)
+		if newest := must.Get(s.archive.Newest(s.t.Context())); newest.Seal == nil {
+			s.t.Errorf("the seal is followed by %+v", newest)
+		}
 
 		// It needs no archive to remember that.
 		s.bucket.Set(membucket.Weather{Silent: true})
@@ -279,6 +284,8 @@ func TestAPrimaryThatRunsStopsAtTheSeal(t *testing.T) {
 		s.want(http.StatusOK, "", http.MethodPost, "/v1/archive/stop", "", `{"revive": true}`)
 		s.wantReady()
 		s.charge(time.Second)
+		s.bucket.Set(membucket.Weather{})
+		s.refusesStart(http.StatusConflict, "handed over to cluster", `{"place": "/archive"}`)
 	})
 }
 

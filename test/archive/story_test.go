@@ -31,6 +31,7 @@ type story struct {
 	bucket  *membucket.Bucket
 	archive *archive.Archive
 	sent    int
+	ids     string // what the ids of its sends begin with, after "id-"
 }
 
 // tell founds the cluster, once each node has been shown to prepare.
@@ -86,7 +87,7 @@ func (s *story) start(more ...string) {
 func (s *story) send(actor, message, body string) {
 	s.t.Helper()
 	s.sent++
-	s.want(http.StatusOK, "", http.MethodPost, "/v1/actors/"+actor+"/"+message, fmt.Sprint("id-", s.sent), body)
+	s.want(http.StatusOK, "", http.MethodPost, "/v1/actors/"+actor+"/"+message, fmt.Sprint("id-", s.ids, s.sent), body)
 }
 
 // charge sends fees to shipments in all shards, for a time.
