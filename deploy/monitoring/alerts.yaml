@@ -72,7 +72,7 @@ groups:
           runbook_url: https://github.com/keelhaul/keelhaul/blob/main/docs/monitoring.md#keelhaulnodedown
 
       - alert: KeelhaulNodeNotReady
-        expr: keelhaul_node_ready == 0
+        expr: keelhaul_node_ready == 0 unless keelhaul_standby_following == 1
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -239,3 +239,12 @@ groups:
           summary: The archive has no recent cut, so a restore would lose more than it should.
           description: '`keelhaul doctor` says what holds it up.'
           runbook_url: https://github.com/keelhaul/keelhaul/blob/main/docs/monitoring.md#keelhaularchivebehind
+
+      - alert: KeelhaulStandbyBehind
+        expr: max by (job) (keelhaul_standby_lag_seconds) > 60
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The standby is not at a recent cut, so a promotion would take long or lose much.
+          description: '`keelhaul standby status` says what holds it up.'
+          runbook_url: https://github.com/keelhaul/keelhaul/blob/main/docs/monitoring.md#keelhaulstandbybehind

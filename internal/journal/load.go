@@ -48,6 +48,12 @@ func (Machine) Begun(meta []byte, unapplied [][]byte) bool {
 // of its first partition, so no row of the backup is taken for older than it is.
 const restoredEra = ringEras
 
+// loadable reports whether a host could have written a row of that kind and size.
+func loadable(row api.Row) bool {
+	tooLarge := len(row.Key)+len(row.Value) > limits.Row
+	return slices.Contains(kinds, kind(row.Key[0])) && !tooLarge
+}
+
 // load writes all of the rows, or rejects them all.
 //
 // But a forced recovery may restart a part of a shard, which then applies the rest of the whole shard's log. It must
@@ -61,7 +67,7 @@ func load(tx *replication.Tx, meta *pb.Meta, l *pb.Load) (rejection error) {
 	for rest := api.Rows(l.Rows); len(rest) > 0; {
 		row, after, ok := rest.Next()
 		switch {
-		case !ok || !slices.Contains(kinds, kind(row.Key[0])) || isFeedKey(row.Key) || len(row.Key)+len(row.Value) > limits.Row:
+		case !ok || !loadable(row) || isFeedKey(row.Key):
 			return ErrRows
 		case !tx.Descriptor.Range.Contains(row.Slice()):
 			rejection = ErrMoved

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"sync"
 
@@ -15,7 +14,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/codec"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
-	"github.com/keelhaul/keelhaul/internal/base/limits"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 	"github.com/keelhaul/keelhaul/internal/replication"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
@@ -111,7 +109,7 @@ func loadStep(tx *replication.Tx, state *pb.Following, step *pb.FollowStep) (rej
 	var rows []api.Row
 	for rest := api.Rows(step.Rows); len(rest) > 0; {
 		row, after, ok := rest.Next()
-		if !ok || !slices.Contains(kinds, kind(row.Key[0])) || len(row.Key)+len(row.Value) > limits.Row {
+		if !ok || !loadable(row) {
 			return ErrRows
 		}
 		rows, rest = append(rows, row), after

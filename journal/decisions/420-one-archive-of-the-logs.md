@@ -53,7 +53,7 @@ In one run on busy cores, `TestEverythingAtOnce/256MiB` then failed with a peak 
 
 ## For the standby
 
-It is not built. The format has what it needs.
+This was the plan. [520](520-a-standby-is-a-restore-that-does-not-finish.md) has what was built.
 
 - A `Seal` is a record, so seals and records compete for one number. A recorder that finds one writes no more, and `prune` keeps every seal. The old primary does not yet stop serving when it reads one.
 - Bases are exact, with `Meta` and the feed's rows. Each chunk of a segment is compressed and proved by itself, so a node could fetch only its own. `objects.Store` lacks the ranged read.

@@ -56,6 +56,8 @@ var features = []string{
 	"internal/gateway/archive.go", "internal/journal/archive.go", "internal/node/archive.go",
 	"internal/ops/backup/extract.go", "internal/ops/vitals/archive.go", "internal/replication/archive.go",
 	"cmd/keelhaul/archive.go", "cmd/keelhaul/archive_cut.go",
+	"cmd/keelhaul/standby.go", "internal/base/api/standby.go", "internal/cluster/directory/standby.go",
+	"internal/journal/standby.go", "internal/ops/backup/standby.go", "test/sabotage/of_standby.go",
 }
 
 // census is what one pass over the Go files has counted.

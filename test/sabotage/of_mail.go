@@ -118,7 +118,7 @@ var _ = guard([]safeguard{
 	{
 		name: "a restore casts no doubt",
 		file: "internal/ops/backup",
-		find: "if m.ClusterVersion >= api.ScansVersion {", put: "if !BROKEN && m.ClusterVersion >= api.ScansVersion {",
+		find: "if o.ClusterVersion >= api.ScansVersion {", put: "if !BROKEN && o.ClusterVersion >= api.ScansVersion {",
 		pkg: "test/memcluster", test: "TestForgottenMailIsKnownAfterARestore",
 		unseen: noForcedRecovery,
 	},
