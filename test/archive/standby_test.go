@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -332,6 +333,28 @@ func TestAPromotionOutlastsItsStandbysNodes(t *testing.T) {
 	})
 }
 
+// The standby first hears of the splits from the seal, and needs two rounds of them.
+func TestAPromotionWaitsForTheStandbyToSplit(t *testing.T) {
+	tell(t, nil, func(s *story) {
+		s.start()
+		w := s.standby(1, time.Hour, nil)
+		for range 4 {
+			n := s.Add()
+			n.Config.OpenStore = s.Nodes[0].Config.OpenStore
+			n.Start()
+		}
+		s.charge(30 * time.Second)
+		if shards := len(s.cut().Generations); shards != 12 || w.status().Shards != 3 {
+			s.t.Fatalf("the primary has %d shards, and the standby %d", shards, w.status().Shards)
+		}
+		for _, n := range slices.Concat(s.primaries(), s.Nodes[4:]) {
+			n.Kill()
+		}
+		w.promote(isDown)
+		w.wantFees(s.sent)
+	})
+}
+
 func TestAPromotionMayGoBackToAnEarlierCut(t *testing.T) {
 	for _, delay := range []time.Duration{0, time.Minute} {
 		t.Run(fmt.Sprint(delay), func(t *testing.T) {
@@ -407,8 +430,8 @@ func TestAStandbyFollowsNoOtherArchiveInItsPlace(t *testing.T) {
 		}
 		s.start()
 		time.Sleep(time.Minute)
-		w.wantFinding("standby_behind", "another archive")
-		w.want(http.StatusConflict, "another archive", http.MethodPost, promotePath, "", isDown)
+		w.wantFinding("standby_behind", "the standby began with")
+		w.want(http.StatusConflict, "the standby began with", http.MethodPost, promotePath, "", isDown)
 	})
 }
 

@@ -177,7 +177,9 @@ func (r remote) Create(ctx context.Context, name string, data []byte) error {
 	return r.do(ctx, true, func() error { return r.files().Create(ctx, name, data) })
 }
 
-func (r remote) Probe(ctx context.Context) error { return r.do(ctx, false, func() error { return nil }) }
+func (r remote) Probe(ctx context.Context) error {
+	return r.do(ctx, false, func() error { return nil })
+}
 
 func (r remote) Get(ctx context.Context, name string, limit int64) ([]byte, error) {
 	return r.GetRange(ctx, name, 0, limit)

@@ -50,7 +50,7 @@ var _ = guard([]safeguard{
 		name: "standby: a shard splits before it follows two",
 		file: "internal/archive/standby/follower.go",
 		find: "if f.slices.End > g.End {", put: "if !BROKEN && f.slices.End > g.End {",
-		pkg: "test/sim", test: "TestAStandbyFollowsSplits",
+		pkg: "test/archive", test: "TestAPromotionWaitsForTheStandbyToSplit",
 		unseen: noStandby,
 	},
 	{

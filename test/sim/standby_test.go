@@ -45,7 +45,7 @@ var (
 // come to have the rows of the newest cut, as a restore rebuilds them. At last it is promoted under a fault.
 func TestStandbysUnderFaults(t *testing.T) {
 	for seed := *standbyFirst; seed < *standbyFirst+*standbySeeds; seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) { playFollowed(t, Draw(seed), 15*time.Second) })
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { playFollowed(t, Draw(seed), false) })
 	}
 }
 
@@ -55,14 +55,23 @@ func TestAStandbyFollowsSplits(t *testing.T) {
 	scenario.Idle = 15 * time.Second
 	scenario.Rounds = []Round{{Faults: []Fault{{Kind: kindNamed("kill"), Victims: []int{0}, At: 4 * time.Second,
 		For: 10 * time.Second}}}}
-	if f := playFollowed(t, scenario, time.Hour); f.firstShards != 2 || f.lastShards < 16 {
-		t.Errorf("the standby began with %d shards, and ended with %d", f.firstShards, f.lastShards)
+	f := playFollowed(t, scenario, true)
+	last := must.Get(archive.In(&f.primary.bucket).CutAt(t.Context(), archive.Latest))
+	rebased := 0 // as is a new shard that moves before it is in a record
+	for _, g := range last.Generations {
+		if g.Source.Base.Time.Sub(last.Began) > 5*time.Second {
+			rebased++
+		}
+	}
+	if f.firstShards != 2 || f.lastShards != 16 || f.reloads > rebased || rebased > 12 {
+		t.Errorf("the standby went from %d shards to %d, and loaded %d more bases, of which the primary made %d",
+			f.firstShards, f.lastShards, f.reloads, rebased)
 	}
 }
 
 // One link of the primary is slow, so some shards enter each epoch by an entry that has turns.
 func TestAStandbyStopsAtCutsThatMailMakes(t *testing.T) {
-	if f := playFollowed(t, lateTicks(), time.Hour); f.compared < 4 {
+	if f := playFollowed(t, lateTicks(), true); f.compared < 10 {
 		t.Errorf("only %d cuts were compared", f.compared)
 	}
 }
@@ -73,16 +82,20 @@ type followed struct {
 	primary *archived
 	rand    *rand.Rand
 
-	compared, firstShards, lastShards int
+	compared, reloads, firstShards, lastShards int
 }
 
-func playFollowed(t *testing.T, scenario Scenario, baseEvery time.Duration) (f *followed) {
+// playFollowed may be calm: the primary then has one base and a sound bucket, and the standby no fault until the end.
+func playFollowed(t *testing.T, scenario Scenario, calm bool) (f *followed) {
 	cryptotest.SetGlobalRandom(t, scenario.Seed)
 	synctest.Test(t, func(t *testing.T) {
 		seedRuntime(scenario.Seed)
 		var trace, ofStandby bytes.Buffer
 		primary := &archived{simulation: newSimulation(scenario, &trace), rand: env.Seeded(scenario.Seed, 71)}
-		primary.baseEvery = baseEvery
+		primary.calm, primary.baseEvery = calm, 15*time.Second
+		if calm {
+			primary.baseEvery = time.Hour
+		}
 		f = newFollowed(primary, &ofStandby)
 		stopPayments := primary.servePayments()
 
@@ -104,7 +117,8 @@ func playFollowed(t *testing.T, scenario Scenario, baseEvery time.Duration) (f *
 		if err := errors.Join(slices.Concat(primary.failures, f.failures)...); err != nil {
 			t.Errorf("%s\nTHE STANDBY\n%s\n%v\n%v", &trace, &ofStandby, scenario, err)
 		}
-		t.Logf("compared %d cuts on %d nodes", f.compared, f.Nodes)
+		f.reloads = bytes.Count(ofStandby.Bytes(), []byte("gives up its rows"))
+		t.Logf("compared %d cuts on %d nodes, which loaded %d later bases", f.compared, f.Nodes, f.reloads)
 	})
 	return f
 }
@@ -142,6 +156,10 @@ func (f *followed) follow(ctx context.Context) (err error) {
 		return err
 	}
 	for err == nil && ctx.Err() == nil {
+		if f.primary.calm {
+			err = f.compare()
+			continue
+		}
 		f.bucket.Set(pick(f.rand, membucket.Weather{Rand: f.rand, Delay: 20 * time.Millisecond},
 			membucket.Weather{Rand: f.rand, Delay: 200 * time.Millisecond}, membucket.Weather{Rand: f.rand, Fails: 0.1}))
 		f.inflict(f.drawFault(), true)
@@ -233,6 +251,14 @@ func (f *followed) compare() error {
 }
 
 func (f *followed) sameRows(want *store.Disk) error {
+	// Applied rows reach a node's files with its next sync, and each syncs a change of the table.
+	for _, never := range []bool{true, false} {
+		setting := map[string]bool{"disks_never_restored": never}
+		url := f.machines[0].url() + "/v1/cluster/settings"
+		if err := f.request(http.MethodPost, url, 5*time.Second, setting, nil); err != nil {
+			return err
+		}
+	}
 	for _, m := range f.machines {
 		var files vfs.FS
 		m.disk.edit(func() {

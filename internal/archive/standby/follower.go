@@ -152,7 +152,10 @@ func (f *follower) loadBase(ctx context.Context, a *archive.Archive, g archive.G
 	if err != nil {
 		return err
 	}
-	if f.journal.State().Base != base.Name {
+	if at := f.journal.State(); at.Base != base.Name {
+		if at.CutMs != 0 {
+			f.Env.Log.Info("a shard of the standby gives up its rows for a base", "shard", f.shard, "base", base.Name)
+		}
 		from := journal.Place{Generation: g.Logs()[0].Generation, Position: base.At, Record: base.Record}
 		f.journal.BeginBase(base.Name, contents.Meta, from)
 		if err := f.journal.Settle(ctx); err != nil {
