@@ -125,7 +125,7 @@ func (c *cli) archiveStopCommand() *cobra.Command {
 		Use:   "stop",
 		Short: "Stop archiving, and leave the archive as it is",
 		Long: `A standby then stays at the last cut, and this cluster no longer notices its promotion.
-So stop also opens a cluster whose nodes have all restarted, and cannot reach the archive.
+So stop also opens a primary whose nodes have all restarted, and cannot reach the archive.
 
 With --revive, a cluster that a standby has replaced works again, so that you can read what
 the successor lacks. It fires its timers and makes its calls: unplug the services first.`,

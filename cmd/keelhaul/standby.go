@@ -28,6 +28,9 @@ func (c *cli) standbyCommand() *cobra.Command {
 program. They load the archive in PLACE, with their own credentials, and then keep up with
 its newest cut. They serve nothing until "keelhaul promote". The command may be repeated.
 
+The primary must be running, to agree. From then on, if all its nodes restart, they wait
+until they can read in the archive that no standby has been promoted.
+
 With --delay they stay that far behind, so that "promote --at" can quickly go back to before
 a mistake. A promotion to the newest cut must then first apply that much.`,
 		Example: "  keelhaul --url https://west-1:7700 standby s3://west/parcelwise --nodes 5",
@@ -58,7 +61,7 @@ a mistake. A promotion to the newest cut must then first apply that much.`,
 			return err
 		}
 		s, err := c.awaitStandby(ctx, func(s api.StandbyStatus) bool {
-			return s.AppliedMs != 0 || s.DelayMs > 0 && s.NewestCut.FromMs != 0
+			return s.State != api.StandbyAsking && (s.AppliedMs != 0 || s.DelayMs > 0 && s.NewestCut.FromMs != 0)
 		})
 		if err != nil {
 			return fmt.Errorf("the standby is founded, and goes on by itself, but %w", err)
@@ -103,6 +106,9 @@ func (c *cli) awaitStandby(ctx context.Context, done func(api.StandbyStatus) boo
 			return s, errors.New("another standby has been promoted")
 		case err == nil:
 			waiting = fmt.Sprintf("the shards to reach the cut; %d of %d are loading a base", s.Loading, s.Shards)
+			if s.State == api.StandbyAsking {
+				waiting = "the primary to agree, which needs it to run and make cuts"
+			}
 			if len(s.Troubles) > 0 {
 				waiting += "; " + s.Troubles[0]
 			}
@@ -194,7 +200,7 @@ say so with --primary-is-down. Without that, promote only shows what it would lo
 		if err != nil {
 			return err
 		}
-		if s.State == api.StandbyFollowing {
+		if s.State != api.StandbyPromoted {
 			showStandby(c.log, s)
 		}
 		if !request.PrimaryIsDown {

@@ -72,7 +72,7 @@ groups:
           runbook_url: https://github.com/keelhaul/keelhaul/blob/main/docs/monitoring.md#keelhaulnodedown
 
       - alert: KeelhaulNodeNotReady
-        expr: keelhaul_node_ready == 0 unless keelhaul_standby_following == 1
+        expr: keelhaul_node_ready == 0 unless keelhaul_standby_lag_seconds > 0
         for: 5m
         labels: {severity: warning}
         annotations:

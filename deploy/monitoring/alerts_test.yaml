@@ -269,7 +269,6 @@ tests:
       - {series: 'keelhaul_standby_lag_seconds{job="ill",instance="n1"}', values: "1+60x40"}
       - {series: 'keelhaul_standby_lag_seconds{job="ill",instance="n2"}', values: "1x40"}
       - {series: 'keelhaul_standby_lag_seconds{job="well",instance="n1"}', values: "1x40"}
-      - {series: 'keelhaul_standby_following{job="well",instance="n1"}', values: "1x40"}
       - {series: 'keelhaul_node_ready{job="well",instance="n1"}', values: "0x40"}
     promql_expr_test:
       - expr: count by (job, alertname) (ALERTS{alertstate="firing"})

@@ -7,6 +7,7 @@
 //	origins/     the cluster's settings and schemas
 //	pruned/      how far back the archive still reaches
 //	marks/       by which a node knows that it sees the place that the others do
+//	standby      by which a standby asks the cluster to agree to it
 //
 // Only records count. Each is created under the next number, which one writer wins, and only after all that it
 // names is stored. So a writer may die, or be replaced without knowing it, at any moment, and leave only litter.
@@ -193,4 +194,18 @@ func (a *Archive) Sees(ctx context.Context, mark string) error {
 		return ErrNoMark
 	}
 	return err
+}
+
+const standbyFile = "standby"
+
+// AskToFollow tells the archive's cluster that it has a standby. [Record.Followed] is the answer.
+func (a *Archive) AskToFollow(ctx context.Context) error {
+	_, err := a.put(ctx, standbyFile, []byte("A standby follows this archive.\n"))
+	return err
+}
+
+// AskedToFollow is false also if the store does not answer.
+func (a *Archive) AskedToFollow(ctx context.Context) bool {
+	_, err := a.read(ctx, standbyFile)
+	return err == nil
 }

@@ -33,6 +33,8 @@ type Record struct {
 	// Trouble says why this record has made no cut.
 	Trouble string `json:"trouble,omitempty"`
 
+	// Followed says that the cluster has agreed to have a standby. Only then may the next record be a seal.
+	Followed bool `json:"followed,omitempty"`
 	// Seal is set if this record ends its cluster's part in the archive. Seals lists all such records so far.
 	Seal  *Seal    `json:"seal,omitempty"`
 	Seals []uint64 `json:"seals,omitempty"`

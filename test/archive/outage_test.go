@@ -139,7 +139,7 @@ func TestALogThatHasGoneBackIsNotJoinedToTheArchives(t *testing.T) {
 		}
 		s.charge(2 * time.Second)
 		before := s.cut()
-		s.bucket.Set(membucket.Weather{SilentToWrites: true}) // nodes that all start must read that there is no seal
+		s.bucket.Set(membucket.Weather{Silent: true})
 		for i, n := range s.Nodes {
 			n.PowerOff()
 			copies[i]()

@@ -72,6 +72,9 @@ func TestNoOtherWritersArchiveIsAddedTo(t *testing.T) {
 	for words, meddle := range map[string]func(*archive.Record){
 		"has the archive of cluster": func(r *archive.Record) { r.Cluster++ },
 		"has gone on in history":     func(r *archive.Record) { r.History++ },
+		"handed over to cluster": func(r *archive.Record) {
+			r.Seal, r.Seals = &archive.Seal{Successor: 7}, []uint64{r.Number}
+		},
 	} {
 		t.Run(words, func(t *testing.T) {
 			tell(t, nil, func(s *story) {

@@ -25,10 +25,9 @@ const (
 	isDown      = `{"primary_is_down": true}`
 )
 
-// standby founds one, whose story's Nodes are its own. Its bucket has the same files, and its own weather.
-func (s *story) standby(nodes int, delay time.Duration, prepare func(*memcluster.Node)) *story {
+// foundStandby founds one, whose story's Nodes are its own. Its bucket has the same files, and its own weather.
+func (s *story) foundStandby(nodes int, delay time.Duration, prepare func(*memcluster.Node)) *story {
 	s.t.Helper()
-	s.cut()
 	own := *s.Cluster
 	own.Nodes = nil
 	w := &story{Cluster: &own, t: s.t, bucket: new(membucket.Bucket), archive: s.archive, ids: "west-"}
@@ -47,6 +46,26 @@ func (s *story) standby(nodes int, delay time.Duration, prepare func(*memcluster
 	request := must.Get(backup.StandbyInit(s.t.Context(), s.archive, "/archive", delay, api.Init{Nodes: nodes}))
 	w.want(http.StatusOK, "", http.MethodPost, "/v1/cluster/init", "", string(must.Get(json.Marshal(request))))
 	time.Sleep(5 * time.Second)
+	return w
+}
+
+// standby is one that its primary has agreed to, without a failover.
+func (s *story) standby(nodes int, delay time.Duration, prepare func(*memcluster.Node)) *story {
+	s.t.Helper()
+	s.cut()
+	fences := func() (sum float64) {
+		for _, n := range s.primaries() {
+			sum += gauge(n, "keelhaul_host_fences_total")
+		}
+		return sum
+	}
+	before := fences()
+	w := s.foundStandby(nodes, delay, prepare)
+	s.cut()
+	if !s.cut().Followed || fences() != before {
+		s.t.Fatalf("the standby is %+v, and its primary has had %v more fences", w.status(), fences()-before)
+	}
+	time.Sleep(time.Second)
 	return w
 }
 
@@ -264,7 +283,7 @@ func TestOnlyOneOfTwoStandbysIsPromoted(t *testing.T) {
 // The operator's word is false here.
 func TestAPrimaryThatRunsStopsAtTheSeal(t *testing.T) {
 	tell(t, nil, func(s *story) {
-		s.start(`"cut_every_ms": 30000`)
+		s.start(`"cut_every_ms": 20000`)
 		w := s.standby(1, 0, nil)
 		w.want(http.StatusOK, "", http.MethodPost, promotePath, "", isDown)
 		time.Sleep(2100 * time.Millisecond)
@@ -290,12 +309,39 @@ func TestAPrimaryThatRunsStopsAtTheSeal(t *testing.T) {
 	})
 }
 
-func TestAPrimaryThatReturnsWithoutItsBucketWaits(t *testing.T) {
+func TestAStandbyCountsOnceItsPrimaryHasAgreed(t *testing.T) {
 	tell(t, nil, func(s *story) {
 		s.start()
 		s.cut()
 		s.killPrimary()
+		w := s.foundStandby(1, 0, nil)
+		w.wantFinding("standby_behind", "not yet agreed")
+		w.want(http.StatusConflict, "not yet agreed", http.MethodPost, promotePath, "", isDown)
+
 		s.bucket.Set(membucket.Weather{Silent: true})
+		s.startPrimary()
+		s.charge(3 * time.Second)
+		s.bucket.Set(membucket.Weather{})
+		time.Sleep(30 * time.Second)
+		s.killPrimary()
+		w.promote(isDown)
+		w.wantFees(s.sent)
+	})
+}
+
+func TestAPrimaryThatReturnsWithoutItsBucketWaits(t *testing.T) {
+	tell(t, nil, func(s *story) {
+		s.start()
+		s.standby(1, 0, nil)
+		s.bucket.Set(membucket.Weather{Silent: true})
+		for _, n := range s.primaries() { // one at a time, they need no bucket
+			n.Kill()
+			n.Start()
+			time.Sleep(10 * time.Second)
+		}
+		s.charge(time.Second)
+
+		s.killPrimary()
 		s.startPrimary()
 		s.wantClosed("")
 		s.want(http.StatusServiceUnavailable, "no standby was promoted", http.MethodGet, "/readyz", "", "")

@@ -75,6 +75,20 @@ var _ = guard([]safeguard{
 		unseen: noStandby,
 	},
 	{
+		name: "standby: a promotion needs the primary to have agreed",
+		file: "internal/archive/standby/promote.go",
+		find: "case !last.Followed:", put: "case !BROKEN && !last.Followed:",
+		pkg: "test/archive", test: "TestAStandbyCountsOnceItsPrimaryHasAgreed",
+		unseen: noStandby,
+	},
+	{
+		name: "standby: a cluster without one does not wait for its bucket",
+		file: "internal/archive/shipping/sentry.go",
+		find: "case !settings.Followed:", put: "case !settings.On() || !BROKEN && !settings.Followed:",
+		pkg: "test/archive", test: "TestAStandbyCountsOnceItsPrimaryHasAgreed",
+		unseen: noStandby,
+	},
+	{
 		name: "standby: another's seal is not its own",
 		file: "internal/archive/standby/watcher.go",
 		find: "if r.Seal != nil && r.Seal.Successor != t.Cluster {",
@@ -115,7 +129,7 @@ var _ = guard([]safeguard{
 	{
 		name: "standby: a primary that starts hosts nothing before it has looked for a seal",
 		file: "internal/archive/shipping/sentry.go",
-		find: "return s.unsealed.Load().isOf(settings) ||", put: "return BROKEN || s.unsealed.Load().isOf(settings) ||",
+		find: "return s.unsealed.Load().isOf(settings)", put: "return BROKEN || s.unsealed.Load().isOf(settings)",
 		pkg: "test/sim", test: "TestAPromotionKeepsEveryPromise",
 		unseen: noStandby,
 	},
@@ -137,7 +151,7 @@ var _ = guard([]safeguard{
 		name: "standby: the bucket's outage stops no rolling restart",
 		file: "internal/archive/shipping/sentry.go",
 		find: "leave <- err == nil && a.MayHost", put: "leave <- err == nil && a.MayHost && !BROKEN",
-		pkg: "test/archive", test: "TestLogsAreKeptThroughTheBucketsOutage",
+		pkg: "test/archive", test: "TestAPrimaryThatReturnsWithoutItsBucketWaits",
 		unseen: noStandby,
 	},
 })

@@ -86,7 +86,7 @@ func New(c Config) *Agent {
 	a.shipper = &shipper{
 		Config: c, bases: newBases(c), busy: make(chan struct{}, 1), leads: map[ident.Shard]*replication.Lead{},
 	}
-	a.sentry = &sentry{Config: c, place: a.place, call: a.call, born: time.Now()}
+	a.sentry = &sentry{Config: c, place: a.place, call: a.call}
 	a.sentry.warning.Interval = time.Minute
 	a.ctx, a.stop = context.WithCancel(context.Background())
 	c.Transport.HandleCall(transport.KindArchive, a.handle)
@@ -264,7 +264,7 @@ var errOtherSettings = errors.New("its table has other settings")
 
 func (a *Agent) serve(ask request) (answer, error) {
 	settings := a.settings()
-	if settings.Mark != ask.Mark || !settings.On() {
+	if settings.Mark != ask.Mark || !settings.On() || ask.Followed && !settings.Followed {
 		return answer{}, errOtherSettings
 	}
 	if ask.AsksLeave {

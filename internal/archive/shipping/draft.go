@@ -24,7 +24,7 @@ type draft struct {
 func newDraft(last *archive.Record, standings []standing, epoch uint64, newID func() uint64) *draft {
 	return &draft{standings: standings, epoch: epoch, newID: newID, Record: archive.Record{
 		Number: last.Number + 1, Previous: last.Digest, Began: last.Began, Cut: last.Cut, Seals: last.Seals,
-		Generations: slices.Clone(last.Generations), Births: slices.Clone(last.Births),
+		Followed: last.Followed, Generations: slices.Clone(last.Generations), Births: slices.Clone(last.Births),
 	}}
 }
 

@@ -10,6 +10,8 @@ import (
 type request struct {
 	History ident.History
 	Mark    string // of the recorder's settings
+	// Followed is that of the recorder's settings. A node that does not know of it yet takes no part in a cut.
+	Followed bool `json:",omitempty"`
 
 	News *news `json:",omitempty"`
 	// AsksLeave comes from any node that has just started, and cannot reach the archive: see [sentry].

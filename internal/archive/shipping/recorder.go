@@ -30,6 +30,8 @@ const (
 	forgetAfter = 45 * time.Second
 	// lookForPruningEvery is how often the recorder finds out how old the oldest data is.
 	lookForPruningEvery = 5 * time.Minute
+	// heedEvery is how often it finds out whether a standby has been founded, until one has.
+	heedEvery = 3 * time.Second
 )
 
 // recorder writes the records, for as long as its node leads the directory.
@@ -46,6 +48,7 @@ type recorder struct {
 	lastAt   time.Time
 	origin   api.Origin // which the last record names
 	lookedAt time.Time  // for pruning
+	heededAt time.Time  // a standby's request
 	patience time.Duration
 }
 
@@ -102,7 +105,21 @@ func (r *recorder) round(ctx context.Context, settings api.Archiving) (trouble s
 		}
 		return err.Error()
 	}
+	if !settings.Followed && time.Since(r.heededAt) >= heedEvery {
+		r.heededAt = time.Now()
+		go r.heedStandby(ctx, a, settings)
+	}
 	return r.last.Trouble
+}
+
+// heedStandby agrees to one that has asked. The nodes have just heard of a record, so none of them stops to look.
+func (r *recorder) heedStandby(ctx context.Context, a *archive.Archive, settings api.Archiving) {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	if a.AskedToFollow(ctx) {
+		settings.Followed = true
+		_ = r.Configure(ctx, settings) // or a later round will
+	}
 }
 
 // resume finds the newest record, unless it is known.
@@ -161,7 +178,7 @@ func lastOf(ctx context.Context, a *archive.Archive, t *placement.Table) (*archi
 
 func (r *recorder) record(ctx context.Context, a *archive.Archive, settings api.Archiving) error {
 	table := r.Table()
-	ask := request{History: table.History, Mark: settings.Mark}
+	ask := request{History: table.History, Mark: settings.Mark, Followed: settings.Followed}
 	from := r.Now()
 	standings, epoch, trouble := r.tick(ctx, ask)
 	until := r.Now()
@@ -171,6 +188,7 @@ func (r *recorder) record(ctx context.Context, a *archive.Archive, settings api.
 	d.Mark, ask.Record = settings.Mark, d.Number
 	r.ship(ctx, ask, d)
 	d.finish(from.UTC(), until.UTC())
+	d.Followed = d.Followed || settings.Followed && d.MadeCut()
 	d.Time = r.Now().UTC()
 	d.Began = cmp.Or(d.Began, d.Time)
 

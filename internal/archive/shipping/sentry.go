@@ -28,7 +28,8 @@ const (
 )
 
 // sentry keeps a node from hosting once a standby has sealed the archive. Both clusters would
-// otherwise fire the same timers, and make the same calls.
+// otherwise fire the same timers, and make the same calls. It does nothing until the cluster has agreed
+// to have a standby, before which none can be promoted.
 //
 //   - A node that starts hosts nothing until it has found no seal. If it cannot reach the archive, it takes the word
 //     of a peer that may host. So a region that returns stays silent, and yet a bucket's outage stops no deploy.
@@ -40,7 +41,6 @@ type sentry struct {
 	Config
 	place *place
 	call  func(context.Context, ident.Node, request) (answer, error)
-	born  time.Time
 
 	// Only run uses these.
 	archive  *archive.Archive
@@ -72,17 +72,12 @@ func (s *sentry) successor(settings api.Archiving) string {
 
 func (s *sentry) mayHost(settings api.Archiving) bool {
 	switch {
-	case !settings.On():
+	case !settings.Followed:
 		return true
 	case s.successor(settings) != "":
 		return false
 	}
-	return s.unsealed.Load().isOf(settings) || s.sawStart(settings)
-}
-
-// sawStart reports whether the archive was started while this node ran. It had no seal then.
-func (s *sentry) sawStart(settings api.Archiving) bool {
-	return s.Now().Sub(time.UnixMilli(settings.StartedMs)) <= time.Since(s.born)
+	return s.unsealed.Load().isOf(settings)
 }
 
 func (s *sentry) foundNoSeal(settings api.Archiving) {
@@ -101,7 +96,7 @@ func (s *sentry) refusal(settings api.Archiving) error {
 func (s *sentry) run(ctx context.Context) {
 	for ctx.Err() == nil {
 		changed, t := s.Changed(), s.Table()
-		if t == nil || !t.Archive.On() || t.Archive.Successor != "" {
+		if t == nil || !t.Archive.Followed || t.Archive.Successor != "" {
 			select {
 			case <-changed:
 			case <-ctx.Done():

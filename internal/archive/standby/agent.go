@@ -79,19 +79,15 @@ func New(c Config) *Agent {
 		encoded, _ := json.Marshal(a.account()) // plain structs
 		reply(encoded)
 	})
-	gauge := func(name, help string, read func(*api.StandbyReport) float64) {
-		promauto.With(c.Env.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 {
-			if r := a.Report(); r != nil {
-				return read(r)
-			}
-			return 0
-		})
-	}
-	gauge("keelhaul_standby_following", "1 in a standby that has not been promoted.",
-		func(*api.StandbyReport) float64 { return 1 })
-	gauge("keelhaul_standby_lag_seconds",
-		"How late the oldest cut is among the standby's shards that the node leads; 0 in any other cluster.",
-		func(r *api.StandbyReport) float64 { return float64(r.LagMs) / 1000 })
+	promauto.With(c.Env.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "keelhaul_standby_lag_seconds",
+		Help: "How late the oldest cut is among the shards that the node leads. It is 0 only if this is no standby.",
+	}, func() float64 {
+		if r := a.Report(); r != nil {
+			return float64(max(r.LagMs, 1)) / 1000
+		}
+		return 0
+	})
 	return a
 }
 
@@ -212,6 +208,9 @@ func (a *Agent) Report() *api.StandbyReport {
 	var s survey
 	s.add(a.cfg.Name, own)
 	r := &api.StandbyReport{Place: t.Standby.Place, Troubles: s.troubles()}
+	if view.newest != nil && !view.newest.Followed {
+		r.Troubles = append(r.Troubles, notAgreed)
+	}
 	for _, shard := range own.Shards {
 		if shard.CutMs == 0 {
 			r.Loading++
@@ -246,6 +245,8 @@ func (a *Agent) Status(ctx context.Context) (api.StandbyStatus, error) {
 	}
 	status.NewestCut, status.WrittenMs = timesOf(view.newest.Cut), view.newest.Time.UnixMilli()
 	switch seal := view.newest.Seal; {
+	case !view.newest.Followed:
+		status.State = api.StandbyAsking
 	case seal == nil:
 	case seal.Successor == t.Cluster:
 		status.State, status.Sealed = api.StandbyPromoting, timesOf(seal.Cut)

@@ -40,6 +40,8 @@ func (a *Agent) Promote(ctx context.Context, asked api.Promote) (api.CutTimes, e
 	return sealed, nil
 }
 
+const notAgreed = "the primary has not yet agreed to have a standby"
+
 func asProblem(err error) error {
 	_, lasting := errors.AsType[unusable](err)
 	if lasting || errors.Is(err, archive.ErrNoCut) || errors.Is(err, archive.ErrDamaged) {
@@ -84,6 +86,8 @@ func (a *Agent) chooseCut(ctx context.Context, there *archive.Archive, last *arc
 	}
 	damaged := slices.IndexFunc(s.shards, func(shard standing) bool { return shard.Damaged })
 	switch {
+	case !last.Followed:
+		return nil, unusablef("%s, and so would not stop; if it is lost, use `keelhaul restore --at`", notAgreed)
 	case len(s.unfit) > 0:
 		return nil, unusablef("%s", s.unfit[0])
 	case atMs != 0:

@@ -45,6 +45,7 @@ type watcher struct {
 
 	// Only run uses these.
 	tail      *archive.Tail
+	asked     bool      // the primary to agree
 	delayedAt time.Time // when a delayed cut was last looked for
 
 	mu      sync.Mutex
@@ -110,6 +111,12 @@ func (w *watcher) refresh(ctx context.Context, v *view) error {
 	v.newest = newest
 	if err := checkSuccessor(t, newest); err != nil {
 		return err
+	}
+	if !newest.Followed && !w.asked {
+		if err := v.archive.AskToFollow(ctx); err != nil {
+			return err
+		}
+		w.asked = true
 	}
 	order, number, err := w.choose(ctx, v, t.Standby.Delay())
 	if err != nil || order == 0 || v.aim != nil && order <= v.aim.order {

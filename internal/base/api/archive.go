@@ -70,6 +70,8 @@ type Archiving struct {
 	// Mark names a file that the latest start has left in the place. A node that does not see it is looking elsewhere.
 	Mark      string `json:"mark,omitempty"`
 	StartedMs int64  `json:"started_ms,omitempty"`
+	// Followed says that the cluster has agreed to have a standby, and so looks out for a seal.
+	Followed bool `json:"followed,omitempty"`
 	// Successor is the standby that has sealed the archive. The cluster then hosts nothing.
 	Successor string `json:"successor,omitempty"`
 }

@@ -76,6 +76,7 @@ type StandbyState string
 
 // The states of a standby.
 const (
+	StandbyAsking     StandbyState = "asking" // it follows, but cannot be promoted until the primary has agreed to it
 	StandbyFollowing  StandbyState = "following"
 	StandbyPromoting  StandbyState = "promoting" // the archive is sealed, and the shards are on their way to that cut
 	StandbyPromoted   StandbyState = "promoted"

@@ -9,7 +9,8 @@ import (
 	"github.com/keelhaul/keelhaul/internal/cluster/placement"
 )
 
-// SetArchiving starts the archive, changes its settings or, if they are zero, stops it.
+// SetArchiving starts the archive, changes its settings or, if they are zero, stops it. Settings that are
+// Followed only report that, and any successor.
 // The caller has seen that the cluster's version allows it. Its errors are [*api.Error].
 func (d *Directory) SetArchiving(ctx context.Context, a api.Archiving) error {
 	request := &pb.Request_Archive{Archive: cmp.Or(encodeArchiving(a), new(pb.Archiving))}
@@ -18,14 +19,17 @@ func (d *Directory) SetArchiving(ctx context.Context, a api.Archiving) error {
 
 func setArchiving(t *placement.Table, asked *pb.Archiving) (rows placement.Rows, _ error) {
 	old, next := t.Archive, decodeArchiving(asked)
-	if next.Successor != "" && next.StartedMs != old.StartedMs { // a late report, of an archive that has been stopped
-		return rows, nil
-	}
-	if old.On() && next.On() {
+	switch found := next; {
+	case found.Followed: // by a node, whose other settings may be out of date
+		next = old
+		if old.On() && old.StartedMs == found.StartedMs {
+			next.Followed, next.Successor = true, cmp.Or(old.Successor, found.Successor)
+		}
+	case old.On() && next.On():
 		if err := old.MayBecome(next.Place); err != nil {
 			return rows, err
 		}
-		next.StartedMs, next.Successor = old.StartedMs, cmp.Or(old.Successor, next.Successor)
+		next.StartedMs, next.Followed, next.Successor = old.StartedMs, old.Followed, old.Successor
 	}
 	if next != old {
 		rows.Settings = new(t.Settings)
@@ -39,7 +43,7 @@ func encodeArchiving(a api.Archiving) *pb.Archiving {
 		return nil
 	}
 	return &pb.Archiving{
-		Place: a.Place, Mark: a.Mark, StartedMs: a.StartedMs, Successor: a.Successor,
+		Place: a.Place, Mark: a.Mark, StartedMs: a.StartedMs, Followed: a.Followed, Successor: a.Successor,
 		KeepMs: a.KeepMs, BaseEveryMs: a.BaseEveryMs, CutEveryMs: a.CutEveryMs,
 	}
 }
@@ -49,7 +53,7 @@ func decodeArchiving(a *pb.Archiving) api.Archiving {
 		return api.Archiving{}
 	}
 	return api.Archiving{
-		Place: a.Place, Mark: a.Mark, StartedMs: a.StartedMs, Successor: a.Successor,
+		Place: a.Place, Mark: a.Mark, StartedMs: a.StartedMs, Followed: a.Followed, Successor: a.Successor,
 		ArchiveSchedule: api.ArchiveSchedule{KeepMs: a.KeepMs, BaseEveryMs: a.BaseEveryMs, CutEveryMs: a.CutEveryMs},
 	}
 }

@@ -92,7 +92,7 @@ func closedFindings(v *api.Vitals, found []api.Finding) []api.Finding {
 	}
 	switch lag := time.Duration(all.LagMs) * time.Millisecond; {
 	case len(all.Troubles) > 0:
-		f.Problem, f.Advice = f.Problem+" It is held up.", "See "+all.Troubles[0]+"."
+		f.Problem, f.Advice = f.Problem+" It is held up.", "The first reason: "+all.Troubles[0]+"."
 	case all.Loading > 0:
 		f.Problem += fmt.Sprintf(" It is loading %s from a base.", count(all.Loading, "shard"))
 		f.Advice = "That needs no help. A promotion would wait for it."

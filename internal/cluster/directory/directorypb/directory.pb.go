@@ -487,6 +487,7 @@ type Archiving struct {
 	CutEveryMs    int64                  `protobuf:"varint,5,opt,name=cut_every_ms,json=cutEveryMs,proto3" json:"cut_every_ms,omitempty"`
 	StartedMs     int64                  `protobuf:"varint,6,opt,name=started_ms,json=startedMs,proto3" json:"started_ms,omitempty"`
 	Successor     string                 `protobuf:"bytes,7,opt,name=successor,proto3" json:"successor,omitempty"`
+	Followed      bool                   `protobuf:"varint,8,opt,name=followed,proto3" json:"followed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -568,6 +569,13 @@ func (x *Archiving) GetSuccessor() string {
 		return x.Successor
 	}
 	return ""
+}
+
+func (x *Archiving) GetFollowed() bool {
+	if x != nil {
+		return x.Followed
+	}
+	return false
 }
 
 type Schemas struct {
@@ -3095,7 +3103,7 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\bdelay_ms\x18\x04 \x01(\x03R\adelayMs\x12\x14\n" +
 	"\x05edges\x18\x05 \x03(\rR\x05edges\x12(\n" +
 	"\x10promoted_from_ms\x18\x06 \x01(\x03R\x0epromotedFromMs\x12*\n" +
-	"\x11promoted_until_ms\x18\a \x01(\x03R\x0fpromotedUntilMs\"\xd1\x01\n" +
+	"\x11promoted_until_ms\x18\a \x01(\x03R\x0fpromotedUntilMs\"\xed\x01\n" +
 	"\tArchiving\x12\x14\n" +
 	"\x05place\x18\x01 \x01(\tR\x05place\x12\x12\n" +
 	"\x04mark\x18\x02 \x01(\tR\x04mark\x12\x17\n" +
@@ -3105,7 +3113,8 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"cutEveryMs\x12\x1d\n" +
 	"\n" +
 	"started_ms\x18\x06 \x01(\x03R\tstartedMs\x12\x1c\n" +
-	"\tsuccessor\x18\a \x01(\tR\tsuccessor\"7\n" +
+	"\tsuccessor\x18\a \x01(\tR\tsuccessor\x12\x1a\n" +
+	"\bfollowed\x18\b \x01(\bR\bfollowed\"7\n" +
 	"\aSchemas\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x04R\x05stamp\x12\x16\n" +
 	"\x06record\x18\x02 \x01(\fR\x06record\"\xf8\x01\n" +
