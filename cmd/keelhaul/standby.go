@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -201,7 +202,9 @@ say so with --primary-is-down. Without that, promote only shows what it would lo
 			return err
 		}
 		if s.State != api.StandbyPromoted {
-			showStandby(c.log, s)
+			table := tabwriter.NewWriter(c.log, 0, 0, 2, ' ', 0)
+			showStandby(table, s)
+			_ = table.Flush() // as with any other line of the log
 		}
 		if !request.PrimaryIsDown {
 			return usagef("nothing was done; stop every node of the primary, and then add --primary-is-down")

@@ -39,15 +39,15 @@ func (d *Directory) Status() api.Cluster {
 	status.History, status.MetHistories = t.History.String(), d.greeter.met()
 	status.Backup, _, _ = strings.Cut(t.Backup, api.AttemptMark)
 	status.Attempt, status.Restoring, status.Sweeping = t.Backup, t.Restoring, !t.Swept()
-	if t.StandsBy() {
-		status.StandbyOf = t.Standby.Place
-	}
-	status.Successor = t.Archive.Successor
 	status.CallsHeld, status.BreaksMs, status.Lineage = t.Hold(), t.Breaks(), t.Lineage().String()
 	status.CallsUnsettled, status.EarlierLosses = t.Unsettled(), t.HasEarlierLosses()
 	status.AllBreaksDated, status.HeldServices = t.AllBreaksDated(), t.ServiceHolds.InForce()
 	retention, _ := t.Retentions()
 	status.RetentionMs = retention.Milliseconds()
+	status.Successor = t.Archive.Successor
+	if t.StandsBy() { // it has nothing to hold or to sweep yet
+		status.StandbyOf, status.CallsHeld, status.Sweeping = t.Standby.Place, "", false
+	}
 	status.GivenUp = givenUp(t)
 	status.Nodes, status.Namesakes, status.Removed = nodeStatuses(t, view), namesakes(t, view), stillRunning(t, view)
 	status.Shards = countShards(t, view, status.InMajority, func(n ident.Node) bool { return nearlyFull(view, n) })

@@ -76,9 +76,7 @@ func closedFindings(v *api.Vitals, found []api.Finding) []api.Finding {
 	} else if c.StandbyOf == "" {
 		return found
 	}
-	found = slices.DeleteFunc(found, func(f api.Finding) bool {
-		return slices.Contains([]string{"hostless", "not_ready", "calls_held", "sweeping"}, f.Check)
-	})
+	found = slices.DeleteFunc(found, func(f api.Finding) bool { return f.Check == "hostless" || f.Check == "not_ready" })
 	var all api.StandbyReport
 	for _, name := range slices.Sorted(maps.Keys(v.Reports)) {
 		if r := v.Reports[name]; r != nil && r.Standby != nil {
