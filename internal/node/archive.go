@@ -23,9 +23,9 @@ func (c Config) openStore(place string) (objects.Store, error) {
 
 func newArchiveAgent(l *life) *shipping.Agent {
 	return shipping.New(shipping.Config{
-		Env: l.cfg.Env, Self: l.self.ID, Transport: l.transport, Disk: l.disk, Queue: l.queue, OpenStore: l.cfg.openStore,
+		Env: l.cfg.Env, Self: l.self.ID, Transport: l.transport, Disk: l.disk, Queue: l.queue,
 		Table: l.directory.Table, Changed: l.directory.Changed, Configure: l.directory.SetArchiving, Origin: originOf,
-		Alive: aliveIn(l), Now: agreedTime(l), Mark: l.host.Mark,
+		OpenStore: l.cfg.openStore, Alive: aliveIn(l), Now: agreedTime(l), Mark: l.host.Mark,
 	})
 }
 

@@ -253,7 +253,8 @@ func TestAStandbyTakesOverFromS3(t *testing.T) {
 		must.Do(t, n.Start())
 	}
 	for start := time.Now(); ; time.Sleep(200 * time.Millisecond) {
-		said, err := east.command(t.Context(), `send shipment/ann carrier_event {"code":"scan"} --timeout 2s`).CombinedOutput()
+		const send = `send shipment/ann carrier_event {"code":"scan"} --timeout 2s`
+		said, err := east.command(t.Context(), send).CombinedOutput()
 		if err == nil || time.Since(start) > patience {
 			t.Fatalf("the old primary says: %s", said)
 		} else if strings.Contains(string(said), "promoted in place of this one") {

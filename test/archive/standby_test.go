@@ -1,10 +1,15 @@
 package archive_test
 
 import (
+	"context"
+	"crypto/rand"
+	"encoding/hex"
 	"encoding/json"
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -375,6 +380,56 @@ func TestAPromotionOutlastsItsStandbysNodes(t *testing.T) {
 		w.wantFees(s.sent)
 		if held := w.view().CallsHeld; held != "" {
 			s.t.Errorf("calls are held by %s", held)
+		}
+	})
+}
+
+// onePart gives a process one part of a large base, and then hangs.
+type onePart struct {
+	objects.Store
+	given *atomic.Bool
+}
+
+func (s onePart) Get(ctx context.Context, name string, limit int64) ([]byte, error) {
+	data, err := s.Store.Get(ctx, name, limit)
+	if len(data) > 1<<20 && s.given.Swap(true) {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	return data, err
+}
+
+func TestABaseIsLoadedAcrossRestarts(t *testing.T) {
+	tell(t, nil, func(s *story) {
+		var codes []string
+		for range 40 {
+			code := make([]byte, 300<<10)
+			_, _ = rand.Read(code) // it never fails
+			codes = append(codes, hex.EncodeToString(code))
+			s.send("shipment/big", "carrier_event", fmt.Sprintf(`{"code": %q}`, codes[len(codes)-1]))
+		}
+		s.start()
+		var given atomic.Bool
+		w := s.standby(1, 0, func(n *memcluster.Node) {
+			n.Config.OpenStore = func(string) (objects.Store, error) { return onePart{s.bucket, &given}, nil }
+		})
+		s.killPrimary()
+		restarts := 0
+		for ; w.status().AppliedMs == 0 && restarts < 20; restarts++ {
+			w.Nodes[0].Kill()
+			given.Store(false)
+			w.Nodes[0].Start()
+			time.Sleep(5 * time.Second)
+		}
+		if restarts < 2 {
+			s.t.Errorf("the base took only %d restarts", restarts)
+		}
+		w.promote(isDown)
+		for i, code := range codes {
+			path := fmt.Sprint("/v1/actors/shipment/big/history?limit=1&from=", i+1)
+			if _, turn := w.ask(http.MethodGet, path, "", ""); !strings.Contains(turn, code) {
+				s.t.Fatalf("turn %d is %.200s", i+1, turn)
+			}
 		}
 	})
 }

@@ -12,9 +12,10 @@ var _ = guard([]safeguard{
 		unseen: noStandby,
 	},
 	{
-		name: "standby: an entry is applied only at its place",
-		file: "internal/journal/standby.go",
-		find: "|| placeOf(step.From) != placeOf(state.Place):", put: "|| !BROKEN && placeOf(step.From) != placeOf(state.Place):",
+		name:   "standby: an entry is applied only at its place",
+		file:   "internal/journal/standby.go",
+		find:   "|| placeOf(step.From) != placeOf(state.Place):",
+		put:    "|| !BROKEN && placeOf(step.From) != placeOf(state.Place):",
 		test:   "TestAStandbysReplicasTakeOnlyTheNextStep",
 		unseen: noStandby,
 	},
@@ -99,8 +100,9 @@ var _ = guard([]safeguard{
 	{
 		name: "standby: it follows no other archive in its place",
 		file: "internal/archive/standby/watcher.go",
-		find: "|| r.Began.UnixMilli() != t.Standby.BeganMs {", put: "|| !BROKEN && r.Began.UnixMilli() != t.Standby.BeganMs {",
-		pkg: "test/archive", test: "TestAStandbyFollowsNoOtherArchiveInItsPlace",
+		find: "|| r.Began.UnixMilli() != t.Standby.BeganMs {",
+		put:  "|| !BROKEN && r.Began.UnixMilli() != t.Standby.BeganMs {",
+		pkg:  "test/archive", test: "TestAStandbyFollowsNoOtherArchiveInItsPlace",
 		unseen: noStandby,
 	},
 	{

@@ -54,7 +54,7 @@ func TestArchivedCutsAgreeAboutMailWhenTicksAreLate(t *testing.T) {
 	playArchived(t, lateTicks(), func(a *archived) { a.calm, a.samples = true, 40 })
 }
 
-// lateTicks slows the recorder's link to one node. So that node's shards hear of most epochs from mail and receipts first.
+// lateTicks slows the recorder's link to one node. So its shards hear of most epochs from mail and receipts first.
 func lateTicks() Scenario {
 	scenario := Scenario{
 		Seed: 1, Nodes: 3, Founders: 3, Replicas: 3, Shards: 9, Rate: 150,

@@ -161,7 +161,7 @@ type unusable struct{ error }
 
 func unusablef(format string, args ...any) error { return unusable{fmt.Errorf(format, args...)} }
 
-// aimAt fails unless the standby can apply a cut. An earlier aim, which may be nil, saves reading the same origin again.
+// aimAt fails unless the standby can apply a cut. An earlier aim, unless nil, saves reading its origin again.
 func (w *watcher) aimAt(ctx context.Context, a *archive.Archive, cut *archive.Record, earlier *aim) (*aim, error) {
 	t := w.Table()
 	if err := errors.Join(checkSource(t, cut), cut.CheckWhole()); err != nil {

@@ -41,7 +41,7 @@ func CheckEdges(edges []ident.Slice) error {
 	return nil
 }
 
-// CutTimes names an archive's cut. It has all that was acknowledged before the first, and nothing sent after the second.
+// CutTimes names a cut. It has all that was acknowledged before the first, and nothing sent after the second.
 type CutTimes struct {
 	FromMs  int64 `json:"from_ms"`
 	UntilMs int64 `json:"until_ms"`
