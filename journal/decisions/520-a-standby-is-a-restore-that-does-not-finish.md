@@ -28,7 +28,15 @@
 
 ## Figures
 
-FIGURES
+Two clusters of three real nodes shared four busy cores, with the archive in a folder and 8 shards. The primary was killed under 2,000 events a second, in five runs.
+
+| | Runs | Aim |
+| --- | --- | --- |
+| From the cut's first time to the kill, which bounds the loss | 0.35, 0.40, 0.67, 0.72, 0.81 s | 2 s |
+| From `promote` to serving | 0.21, 0.21, 0.45, 0.62, 0.65 s | 10 s |
+
+Most of the second is the half second between a node's looks at the archive. Neither was timed with S3, at a high rate, or with much data.
+Seeds 1 to 60 of `TestStandbysUnderFaults` pass. They compared 429 cuts row by row on every replica, and replaced a shard's rows 108 times.
 
 ## What is left
 

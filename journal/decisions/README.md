@@ -404,6 +404,7 @@ Where the runtime had guessed, it now records the missing fact, has the user sta
 - [455](455-trying-the-repair-of-a-bad-release.md) Trying the repair of a bad release.
 - [420](420-one-archive-of-the-logs.md) One archive of the shards' logs.
 - [461](461-trying-the-archive.md) Trying the archive.
+- [520](520-a-standby-is-a-restore-that-does-not-finish.md) A standby is a restore that does not finish.
 - [500](500-a-bound-on-the-handlers-series.md) A bound on the handlers' series.
 - [490](490-two-changes-to-the-store-reviewed.md) Two changes to the store, reviewed.
 - [510](510-calls-under-an-operators-hold.md) Calls under an operator's hold.
