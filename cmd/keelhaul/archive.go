@@ -124,8 +124,9 @@ func (c *cli) archiveStopCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "stop",
 		Short: "Stop archiving, and leave the archive as it is",
-		Long: `A standby then stays at the last cut, and this cluster no longer notices its promotion.
-So stop also opens a primary whose nodes have all restarted, and cannot reach the archive.
+		Long: `After a stop this cluster would not notice a promotion. So if it has had a standby, see that
+none has been promoted, empty their nodes, and say so with --no-standby. That also opens a
+primary whose nodes have all restarted, and cannot reach the archive.
 
 With --revive, a cluster that a standby has replaced works again, so that you can read what
 the successor lacks. It fires its timers and makes its calls: unplug the services first.`,
@@ -147,6 +148,7 @@ the successor lacks. It fires its timers and makes its calls: unplug the service
 			})
 		},
 	}
+	cmd.Flags().BoolVar(&request.NoStandby, "no-standby", false, "your word that no standby is promoted, or left")
 	cmd.Flags().BoolVar(&request.Revive, "revive", false, "even if a standby has been promoted")
 	return cmd
 }

@@ -74,13 +74,12 @@ type health struct {
 func healthz(x *exchange) error { return x.respond(health{Status: "ok"}) }
 
 func (g *Gateway) readyz(x *exchange) error {
-	if err := g.Cluster.Ready(); err != nil {
-		return err
-	}
+	probe := g.Cluster.Ready
 	if x.r.URL.Query().Get("caught_up") == "true" {
-		if err := g.Cluster.CaughtUp(); err != nil {
-			return err
-		}
+		probe = g.Cluster.CaughtUp
+	}
+	if err := probe(); err != nil {
+		return err
 	}
 	return x.respond(health{"ready", g.Cluster.Standing().AwaitsVouch})
 }

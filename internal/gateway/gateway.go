@@ -45,7 +45,7 @@ type Cluster interface {
 	Routes() (api.Routes, error)
 	// Ready returns nil if the node takes sends, and otherwise why not.
 	Ready() *api.Error
-	// CaughtUp returns nil once the node's replicas have caught up after its start, and otherwise says so.
+	// CaughtUp returns nil if the node is ready or stands by, and its replicas have caught up after its start.
 	CaughtUp() *api.Error
 	// Vouch ends the node's wait to learn whether its disk is an old copy.
 	Vouch() error

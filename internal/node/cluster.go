@@ -45,9 +45,17 @@ type cluster struct {
 }
 
 // Ready is stricter than answering, so that load balancers prefer other nodes.
-func (c cluster) Ready() *api.Error {
+func (c cluster) Ready() *api.Error { return c.ready(false) }
+
+// ready lets a standby's node pass if asked to, although its shards have no hosts.
+func (c cluster) ready(standbyPasses bool) *api.Error {
 	l := c.life
-	switch err, unsure := l.answering(), l.unsure.Load(); {
+	err := l.inTouch()
+	standsBy := err == nil && standbyPasses && l.directory.Table().StandsBy()
+	if !standsBy {
+		err = l.answering()
+	}
+	switch unsure := l.unsure.Load(); {
 	case l.leaving.Load():
 		return l.unavailable("it is stopping")
 	case err != nil:
@@ -64,15 +72,18 @@ func (c cluster) Ready() *api.Error {
 		return l.unavailable(unregisteredReason)
 	case !l.archive.MayHost():
 		return l.unavailable(unsealedReason)
-	case !l.warm.Load():
+	case !l.warm.Load() && !standsBy:
 		return l.unavailable("the shards are finding their hosts")
 	}
 	return nil
 }
 
 // CaughtUp stays nil once it has been, so that a lag under load takes no node from its load balancer.
+// It paces restarts, so a standby's node passes too.
 func (c cluster) CaughtUp() *api.Error {
-	if c.life.whole.Load() {
+	if err := c.ready(true); err != nil {
+		return err
+	} else if c.life.whole.Load() {
 		return nil
 	} else if unsure := c.life.unsure.Load(); unsure != nil {
 		return c.life.unavailable("it takes sends, but " + *unsure)

@@ -28,6 +28,7 @@ import (
 const (
 	promotePath = "/v1/standby/promote"
 	isDown      = `{"primary_is_down": true}`
+	noStandby   = `{"no_standby": true}`
 )
 
 // foundStandby founds one, whose story's Nodes are its own. Its bucket has the same files, and its own weather.
@@ -306,11 +307,57 @@ func TestAPrimaryThatRunsStopsAtTheSeal(t *testing.T) {
 		s.startPrimary()
 		s.wantClosed("promoted in place of this one")
 		s.want(http.StatusConflict, "--revive", http.MethodPost, "/v1/archive/stop", "", "{}")
+		s.want(http.StatusConflict, "--revive", http.MethodPost, "/v1/archive/stop", "", noStandby)
 		s.want(http.StatusOK, "", http.MethodPost, "/v1/archive/stop", "", `{"revive": true}`)
 		s.wantReady()
 		s.charge(time.Second)
 		s.bucket.Set(membucket.Weather{})
 		s.refusesStart(http.StatusConflict, "handed over to cluster", `{"place": "/archive"}`)
+	})
+}
+
+func TestAPrimaryKeepsTheArchiveThatItsStandbyWouldSeal(t *testing.T) {
+	tell(t, nil, func(s *story) {
+		s.start()
+		w := s.standby(1, 0, nil)
+		s.want(http.StatusConflict, "--no-standby", http.MethodPost, "/v1/archive/stop", "", "{}")
+		s.charge(3 * time.Second)
+		s.cut()
+		s.killPrimary()
+		w.promote(isDown)
+		w.wantFees(s.sent)
+		s.startPrimary()
+		s.wantClosed("promoted in place of this one")
+	})
+}
+
+// The Helm chart goes by this probe.
+func TestAStandbysRestartsArePacedByItsProbe(t *testing.T) {
+	tell(t, nil, func(s *story) {
+		s.start()
+		w := s.standby(3, 0, nil)
+		passes := func(n *memcluster.Node) bool {
+			status, _ := n.Get("/readyz?caught_up=true")
+			return status == http.StatusOK
+		}
+		for _, n := range w.Nodes {
+			n.Kill()
+			s.charge(time.Second)
+			n.Start()
+			for began := time.Now(); !passes(n); time.Sleep(100 * time.Millisecond) {
+				if time.Since(began) > time.Minute {
+					s.t.Fatal(n.Get("/readyz?caught_up=true"))
+				}
+			}
+		}
+		w.wantAt(s.cut())
+		w.want(http.StatusServiceUnavailable, "is a standby", http.MethodGet, "/readyz", "", "")
+
+		w.Nodes[1].Kill()
+		w.Nodes[2].Kill()
+		if time.Sleep(30 * time.Second); passes(w.Nodes[0]) {
+			s.t.Error("a node passes without a majority")
+		}
 	})
 }
 
@@ -357,7 +404,8 @@ func TestAPrimaryThatReturnsWithoutItsBucketWaits(t *testing.T) {
 		s.killPrimary()
 		s.bucket.Set(membucket.Weather{Silent: true})
 		s.startPrimary()
-		s.want(http.StatusOK, "", http.MethodPost, "/v1/archive/stop", "", "{}")
+		s.want(http.StatusConflict, "--no-standby", http.MethodPost, "/v1/archive/stop", "", "{}")
+		s.want(http.StatusOK, "", http.MethodPost, "/v1/archive/stop", "", noStandby)
 		s.wantReady()
 		s.charge(time.Second)
 	})
@@ -524,7 +572,7 @@ func TestAStandbyFollowsNoOtherArchiveInItsPlace(t *testing.T) {
 	tell(t, nil, func(s *story) {
 		s.start()
 		w := s.standby(1, 0, nil)
-		s.want(http.StatusOK, "", http.MethodPost, "/v1/archive/stop", "", "{}")
+		s.want(http.StatusOK, "", http.MethodPost, "/v1/archive/stop", "", noStandby)
 		time.Sleep(5 * time.Second)
 		for name := range s.bucket.Files() {
 			s.Must(s.bucket.Delete(s.t.Context(), name))

@@ -34,6 +34,14 @@ var _ = guard([]safeguard{
 		unseen: noStandby,
 	},
 	{
+		name: "standby: a primary keeps the archive that would be sealed",
+		file: "internal/archive/shipping/sentry.go",
+		find: "case settings.Followed && !asked.NoStandby:",
+		put:  "case !BROKEN && settings.Followed && !asked.NoStandby:",
+		pkg:  "test/archive", test: "TestAPrimaryKeepsTheArchiveThatItsStandbyWouldSeal",
+		unseen: noStandby,
+	},
+	{
 		name: "standby: a new base replaces all rows",
 		file: "internal/journal/standby.go",
 		find: "if old.Following != nil {", put: "if !BROKEN && old.Following != nil {",

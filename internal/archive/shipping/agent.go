@@ -187,7 +187,7 @@ func (a *Agent) Stop(ctx context.Context, asked api.StopArchive) (api.Archiving,
 	if t.ClusterVersion < journal.ArchiveVersion {
 		return api.Archiving{}, nil
 	}
-	if err := a.sentry.refusal(t.Archive); err != nil && !asked.Revive {
+	if err := a.sentry.mayStop(t.Archive, asked); err != nil {
 		return api.Archiving{}, err
 	}
 	return t.Archive, a.cfg.Configure(ctx, api.Archiving{})

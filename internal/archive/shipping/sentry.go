@@ -93,6 +93,20 @@ func (s *sentry) refusal(settings api.Archiving) error {
 	return nil
 }
 
+// mayStop guards the end of the archive, which is the end of the sentry's watch too.
+func (s *sentry) mayStop(settings api.Archiving, asked api.StopArchive) error {
+	switch err := s.refusal(settings); {
+	case asked.Revive:
+		return nil
+	case err != nil:
+		return err
+	case settings.Followed && !asked.NoStandby:
+		return api.Errorf(api.CodeConflict, "this cluster has had a standby, and without its archive would go on "+
+			"working beside one that is promoted; see that none has been, empty their nodes, and add --no-standby")
+	}
+	return nil
+}
+
 func (s *sentry) run(ctx context.Context) {
 	for ctx.Err() == nil {
 		changed, t := s.Changed(), s.Table()
@@ -184,6 +198,6 @@ func (s *sentry) askPeers(ctx context.Context, t *placement.Table, why error) {
 	}
 	s.warning.Do(func() {
 		s.Env.Log.Warn("this node hosts nothing until it has seen that no standby was promoted while it was down; "+
-			"mend its access to the archive, or if you know that none was, run `keelhaul archive stop`", "why", why)
+			"mend its access to the archive, or see `keelhaul archive stop --help`", "why", why)
 	})
 }

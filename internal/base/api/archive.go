@@ -78,6 +78,9 @@ type Archiving struct {
 
 // StopArchive asks a cluster to stop archiving itself.
 type StopArchive struct {
+	// NoStandby is the operator's word that no standby has been promoted, and that none is left which could be.
+	// A cluster that has agreed to have one needs it, since it no longer looks for a seal afterwards.
+	NoStandby bool `json:"no_standby,omitempty"`
 	// Revive has it do so even if it has a successor, and so work again beside that.
 	Revive bool `json:"revive,omitempty"`
 }
