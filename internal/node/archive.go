@@ -82,9 +82,9 @@ type archiving struct {
 	answering, inTouch func() *api.Error
 }
 
-// ready lets a cluster that has a successor say so for itself.
+// ready lets orders through to a cluster that is closed by its archive, since one of them opens it.
 func (a archiving) ready() *api.Error {
-	if a.agent.Successor() != "" {
+	if !a.agent.MayHost() {
 		return a.inTouch()
 	}
 	return a.answering()

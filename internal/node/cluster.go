@@ -15,6 +15,8 @@ func (l *life) answering() *api.Error {
 		return err
 	} else if why := closedReason(l.directory.Table(), l.archive.Successor()); why != "" {
 		return l.unavailable(why)
+	} else if !l.archive.MayHost() { // or else it would say that the shards' replicas are lost
+		return l.unavailable(unsealedReason)
 	}
 	return nil
 }
@@ -70,8 +72,6 @@ func (c cluster) ready(standbyPasses bool) *api.Error {
 		return l.unavailable(*unsure)
 	case !l.gate.Open():
 		return l.unavailable(unregisteredReason)
-	case !l.archive.MayHost():
-		return l.unavailable(unsealedReason)
 	case !l.warm.Load() && !standsBy:
 		return l.unavailable("the shards are finding their hosts")
 	}

@@ -395,7 +395,7 @@ func TestAPrimaryThatReturnsWithoutItsBucketWaits(t *testing.T) {
 
 		s.killPrimary()
 		s.startPrimary()
-		s.wantClosed("")
+		s.wantClosed("no standby was promoted")
 		s.want(http.StatusServiceUnavailable, "no standby was promoted", http.MethodGet, "/readyz", "", "")
 		s.bucket.Set(membucket.Weather{})
 		time.Sleep(20 * time.Second)
