@@ -331,6 +331,24 @@ func TestAPrimaryKeepsTheArchiveThatItsStandbyWouldSeal(t *testing.T) {
 	})
 }
 
+func TestAnArchiveThatIsStartedAgainClaimsNoOldAgreement(t *testing.T) {
+	tell(t, nil, func(s *story) {
+		s.start()
+		s.standby(1, 0, nil)
+		s.want(http.StatusOK, "", http.MethodPost, "/v1/archive/stop", "", noStandby)
+		time.Sleep(5 * time.Second)
+		last := must.Get(s.archive.Newest(s.t.Context()))
+		s.start()
+		time.Sleep(10 * time.Second)
+		if first := must.Get(s.archive.Record(s.t.Context(), last.Number+1)); first.Followed {
+			s.t.Error("a seal may follow a record of a cluster that looks for none")
+		}
+		if !s.cut().Followed {
+			s.t.Error("it has not agreed again")
+		}
+	})
+}
+
 // The Helm chart goes by this probe.
 func TestAStandbysRestartsArePacedByItsProbe(t *testing.T) {
 	tell(t, nil, func(s *story) {

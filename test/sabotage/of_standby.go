@@ -42,6 +42,13 @@ var _ = guard([]safeguard{
 		unseen: noStandby,
 	},
 	{
+		name: "standby: an agreement ends with its archive",
+		file: "internal/archive/shipping/recorder.go",
+		find: "d.Followed = settings.Followed &&", put: "d.Followed = BROKEN && d.Followed || settings.Followed &&",
+		pkg: "test/archive", test: "TestAnArchiveThatIsStartedAgainClaimsNoOldAgreement",
+		unseen: noStandby,
+	},
+	{
 		name: "standby: a new base replaces all rows",
 		file: "internal/journal/standby.go",
 		find: "if old.Following != nil {", put: "if !BROKEN && old.Following != nil {",

@@ -188,7 +188,7 @@ func (r *recorder) record(ctx context.Context, a *archive.Archive, settings api.
 	d.Mark, ask.Record = settings.Mark, d.Number
 	r.ship(ctx, ask, d)
 	d.finish(from.UTC(), until.UTC())
-	d.Followed = d.Followed || settings.Followed && d.MadeCut()
+	d.Followed = settings.Followed && (d.Followed || d.MadeCut())
 	d.Time = r.Now().UTC()
 	d.Began = cmp.Or(d.Began, d.Time)
 
