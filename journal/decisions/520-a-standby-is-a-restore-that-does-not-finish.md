@@ -42,5 +42,6 @@ Seeds 1 to 60 of `TestStandbysUnderFaults` pass. They compared 429 cuts row by r
 
 - `switchover` and the lease are not built. So a planned move needs the clients stopped for a few seconds, and `promote` always needs the operator's word.
 - A primary that was frozen, and not killed, works after its thaw until it has read the seal.
-- A standby's nodes fail `/readyz`, so the Helm chart can neither found one nor roll it.
 - A primary's agreement ends only with its archive.
+
+[The trial](525-trying-the-standby.md) mended some more.
