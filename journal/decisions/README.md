@@ -405,6 +405,7 @@ Where the runtime had guessed, it now records the missing fact, has the user sta
 - [420](420-one-archive-of-the-logs.md) One archive of the shards' logs.
 - [461](461-trying-the-archive.md) Trying the archive.
 - [520](520-a-standby-is-a-restore-that-does-not-finish.md) A standby is a restore that does not finish.
+- [525](525-trying-the-standby.md) Trying the standby on real processes.
 - [500](500-a-bound-on-the-handlers-series.md) A bound on the handlers' series.
 - [490](490-two-changes-to-the-store-reviewed.md) Two changes to the store, reviewed.
 - [510](510-calls-under-an-operators-hold.md) Calls under an operator's hold.
