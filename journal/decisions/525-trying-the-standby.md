@@ -6,8 +6,8 @@
 
 ## Method
 
-Two chains of clusters ran side by side for @MIN@ minutes, one with its archive in a folder and one in SeaweedFS. Each successor became the next primary, so every check covered all that had been sent in its chain.
-A cluster had three to six `parcelwise serve` processes with TLS, and 8 or 32 shards. All shared four cores with a test suite. The mends below went in during the first five minutes, but for the last, which only its test has run.
+Two chains of clusters ran side by side for half an hour, one with its archive in a folder and one in SeaweedFS. Each successor became the next primary, so every check covered all that had been sent in its chain.
+A cluster had three to six `parcelwise serve` processes with TLS, and 8 or 32 shards. All shared four cores with a test suite. The mends below went in during the first five minutes, but for the last, which ran only in the last three.
 
 Clients sent about 300 messages a second to uneven keys: fees, deadlines and settlements. They recorded when each was acknowledged, and at which position. A stand-in for the payment provider kept books by idempotency key. After each promotion:
 
@@ -29,7 +29,16 @@ Clients sent about 300 messages a second to uneven keys: fees, deadlines and set
 
 ## Results
 
-@RESULTS@
+The first 26 minutes had 61 promotions, 636,684 messages and 19,967 debits. No check failed: no double payment, no loss from before a stated cut, and no fee without its charge. The one second primary within the manual's steps is mended below.
+
+| | Seen | Aim |
+| --- | --- | --- |
+| From the first lost acknowledgement to the last, with the primary killed or frozen | up to 0.95 s | 2 s |
+| The same amid faults of single nodes, in 16 runs | up to 0.82 s, but for 1.7 and 3.0 s | 5 s |
+| `promote`, from its start to its exit | 0.2 to 0.9 s; up to 1.7 s after the bucket's outage or with `--delay` | 10 s |
+| The same with a base to load, or to load again | 1.2 to 7.7 s | |
+
+A primary that had been cut off from its bucket for 8 s lost those 8 s, and the cut said so. The data was some tens of MiB, so the last row says little about a large cluster.
 
 ## What was mended
 
@@ -42,7 +51,7 @@ Clients sent about 300 messages a second to uneven keys: fees, deadlines and set
 
 ## What is left
 
-- **A primary that is frozen or running at a promotion works until it reads the seal.** Two that ran gave their last acknowledgement 0.8 and 1.0 s after `promote` had returned, and made 10 and 8 calls. @THAW@
+- **A primary that is frozen or running at a promotion works until it reads the seal.** Two that ran gave their last acknowledgement 0.8 and 1.0 s after `promote` had returned, and made 10 and 8 calls. Four that were thawed acknowledged nothing, but one that was thawed without its bucket took 755 sends in 10 s, and stopped when that came back.
   A node could refuse after a long pause, but a paused cluster would then need its bucket to go on, and one that is only cut off would still work. The mend is the lease. Until then the manual's first step says so.
 - `doctor` on a waiting primary gives the reason only second, after "most replicas are out of reach, or wait".
 - `promote`, sent by mistake to a primary that was once a standby, takes it for a repeat. It exits 0, and shows the old cut.
