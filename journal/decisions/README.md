@@ -407,6 +407,8 @@ Where the runtime had guessed, it now records the missing fact, has the user sta
 - [520](520-a-standby-is-a-restore-that-does-not-finish.md) A standby is a restore that does not finish.
 - [525](525-trying-the-standby.md) Trying the standby on real processes.
 - [500](500-a-bound-on-the-handlers-series.md) A bound on the handlers' series.
+- [501](501-overload-that-fed-on-itself.md) Overload that fed on itself.
+- [502](502-what-flat-actors-would-gain.md) What flat actors would gain, and what was done instead.
 - [490](490-two-changes-to-the-store-reviewed.md) Two changes to the store, reviewed.
 - [510](510-calls-under-an-operators-hold.md) Calls under an operator's hold.
 - [511](511-a-collection-that-no-test-can-see.md) A collection that no test can see.
