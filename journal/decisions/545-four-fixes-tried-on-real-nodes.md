@@ -1,6 +1,6 @@
 # 545. Four fixes tried on real nodes
 
-Decisions 540, 541, 543 and 544 had run only in tests. Somebody who wrote none of them followed the manual on three processes, each in its own network namespace, with a bank that kept books by idempotency key. Each story ran once.
+Decisions 540, 541, 543 and 544 had run only in tests. Somebody who wrote none of them followed the manual on three processes, each in its own network namespace, with a bank that kept books by idempotency key.
 
 | Story | Outcome |
 | --- | --- |
@@ -34,7 +34,7 @@ Only `status` had a line. The alert on parked messages would have fired, with th
 
 ## The calls of the upgrade had the wrong doubt
 
-Version 12 has one doubt for calls, `erased_answer`. So after the upgrade `calls retry --doubt key_may_differ` answered "0 of 0", and the only command that sent them all would also have sent those of erased actors. The stored reason has the true doubt, and the list now shows that.
+Version 12 has one doubt for calls, `erased_answer`. So after the upgrade `calls retry --doubt key_may_differ` answered "0 of 0", and the only command that sent them all would also have sent those of erased actors. The stored reason has the true doubt, and the list now shows that. In a second run of that story the command sent all five, and each of the twelve was paid once.
 
 ## The lost turn's slice is a known issue again
 
