@@ -421,3 +421,6 @@ Where the runtime had guessed, it now records the missing fact, has the user sta
 - [530](530-go-in-workers-after-a-crash.md) Go in workers after a crash.
 - [535](535-a-trial-and-review-of-workers.md) A trial and review of workers after a crash.
 - [491](491-a-memtable-by-hash.md) A memtable by hash, and reads that pass the line.
+- [470](470-two-checks-that-went-with-overlapping-chains.md) Two checks that went with overlapping chains.
+- [471](471-a-busy-actor-at-a-late-host.md) A busy actor at a late host.
+- [472](472-gathering-plain-requests.md) Gathering plain requests.

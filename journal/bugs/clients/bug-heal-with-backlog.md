@@ -84,3 +84,8 @@ that goes one batch to a round trip, until some smaller or mixed batch is answer
 **A distant client.** An older client 800 ms away once waited for 18 s, and the present one had not been checked. `TestDistantClientResumesInTime` now does so, at 800 and
 1,100 ms, with two nodes paused, all cut off, and one paused for good. No actor went without an answer for over 6.5 s in the run that we noted. It passes
 without these fixes too. It runs in memory, with delay but no loss or narrow links, and does not bound the end of an actor's own backlog.
+
+## After the fix for busy actors
+
+[That fix](../../decisions/471-a-busy-actor-at-a-late-host.md) helps, and does not close this. In two rounds side by side on a busy machine, an actor waited 28.1 and 20.3 s before it, and 19.3 and 14.0 s after.
+A run by itself had 22.7 s. The backlog took 30 to 35 s in all five.
