@@ -28,4 +28,4 @@ The throttle now binds there, at 2.5 times the survivors' writes. **The limit of
 ## Giving shards back to a robbed node
 
 That survivor had also been given eleven shards in nine seconds. With half of its shards gone it no longer stood out as robbed, so within a minute its speed was believed whole.
-A node now regains speed only as far as its threads show, against the median node's. This is tested by a transcript, and we could not replay the real run, which did not record that figure.
+A node now regains speed only as far as its threads show, against the median node's, if they wait enough to do harm. Our first form lacked that condition, and kept shards for good from an idle node, whose few moments of work each wait for a wake-up. This is tested by a transcript, and we could not replay the real run, which did not record that figure.

@@ -81,7 +81,7 @@ var _ = guard([]safeguard{
 	{
 		name: "hosting: a node regains no more speed than it shows",
 		file: "internal/cluster/placement/health.go",
-		find: "share < 1-margin {", put: "!BROKEN && share < 1-margin {",
+		find: "share < 1-margin &&", put: "!BROKEN && share < 1-margin &&",
 		test:   "TestHostBalancer",
 		unseen: "it only costs time",
 	},

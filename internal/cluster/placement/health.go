@@ -145,13 +145,18 @@ const (
 
 // unrobbed is the share of its cores that is not taken from a node.
 func (ss samples) unrobbed(n ident.Node) float64 {
-	robbed := func(h, median Health) bool {
-		return h.Waiting > robbedFactor*(median.slowdown()-1)*max(h.Running, 0.01)+robbedWaiting
-	}
-	if !ss.lasts(n, robbed) {
+	if !ss.waitsLonger(n, robbedFactor) {
 		return 1
 	}
 	return ss.share(n)
+}
+
+// waitsLonger reports whether a node's threads keep waiting over so many times as long as the median node's would
+// for that work, and by enough to do harm.
+func (ss samples) waitsLonger(n ident.Node, factor float64) bool {
+	return ss.lasts(n, func(h, median Health) bool {
+		return h.Waiting > factor*(median.slowdown()-1)*max(h.Running, 0.01)+robbedWaiting
+	})
 }
 
 // share is how fast a node's threads get on, against the median node's.
@@ -168,7 +173,7 @@ func (ss samples) share(n ident.Node) float64 {
 func (ss samples) speed(n ident.Node, before float64, busier bool) float64 {
 	speed := min(before+regain, ss.unrobbed(n))
 	// With less to do it no longer stands out as robbed, though as much is taken from it.
-	if share := ss.share(n); share < 1-margin {
+	if share := ss.share(n); share < 1-margin && ss.waitsLonger(n, 1) {
 		speed = min(speed, max(before, share))
 	}
 	alone := func(h, median Health) bool { return h.Overloaded && !median.Overloaded }
