@@ -127,7 +127,7 @@
 - [99](99-a-missed-split-and-a-flood.md) Two suspicions confirmed: recovering from a replica that missed a split, and running out of file descriptors.
 - [100](100-a-hostile-workload.md) A hostile workload for the simulator and for chaos runs, and which known bugs it finds.
 - [101](101-a-search-by-the-front-door.md) A search for what else a client or a handler can break: forged hashes, timers that never end, and runaway mail.
-- [102](102-handlers-that-kill.md) Handlers that kill their process: a flight recorder and a sandbox. **Partly superseded**: for providers by [198](198-providers-are-not-rehearsed.md).
+- [102](102-handlers-that-kill.md) Handlers that kill their process: a flight recorder and a sandbox. **Superseded** by [530](530-go-in-workers-after-a-crash.md).
 - [109](109-a-review-of-the-hostile-work.md) A review of this work: were the fault tests kept as strict, and what got past the sandbox.
 
 ## Overload
@@ -199,7 +199,7 @@ Where the runtime had guessed, it now records the missing fact, has the user sta
 - [195](195-tokens-by-the-date.md) After a recovery, tokens go by the date.
 - [196](196-naming-calls.md) The program names its calls.
 - [197](197-holding-and-ending-calls.md) Calls that wait for an operator, and calls that end.
-- [198](198-providers-are-not-rehearsed.md) No sandbox runs a provider.
+- [198](198-providers-are-not-rehearsed.md) No sandbox runs a provider. **Superseded** by [530](530-go-in-workers-after-a-crash.md).
 - [199](199-a-scan-for-forgotten-mail.md) A recovered shard scans for the mail that it has forgotten.
 - [200](200-the-shape-of-the-list.md) Where the list of that mail lives, and how mail is numbered after it.
 - [202](202-one-stream-from-many-shards.md) The feed: one stream from many shards.
@@ -358,16 +358,16 @@ Where the runtime had guessed, it now records the missing fact, has the user sta
 - [333](333-doubt-beneath-a-marshaler.md) Beneath a `MarshalJSON`, doubt fails the read.
 - [334](334-storing-what-does-not-come-back.md) Storing what does not come back.
 - [335](335-an-old-fold-declares-its-meaning.md) An old fold declares its meaning.
-- [344](344-one-decoder-where-one-will-do.md) 344. One decoder where one will do.
-- [345](345-a-baseline-between-two-releases-of-one-wire.md) 345. A baseline between two releases of one wire version.
-- [346](346-what-the-root-and-the-command-hold.md) 346. What the root and the operator's command hold.
+- [344](344-one-decoder-where-one-will-do.md) One decoder where one will do.
+- [345](345-a-baseline-between-two-releases-of-one-wire.md) A baseline between two releases of one wire version.
+- [346](346-what-the-root-and-the-command-hold.md) What the root and the operator's command hold.
 - [349](349-fitting-what-is-around-us.md) Fitting what is around us.
 - [352](352-chains-in-the-default-order.md) Chains in the default order.
-- [355](355-a-late-call-by-a-made-up-key.md) 355. A late call by way of a made-up key stays an open bug.
+- [354](354-recoveries-tried-on-real-nodes.md) Recoveries and restores, tried on real nodes.
+- [355](355-a-late-call-by-a-made-up-key.md) A late call by way of a made-up key stays an open bug.
 - [356](356-twelve-proofs-checked.md) Twelve proofs, checked.
-- [354](354-recoveries-tried-on-real-nodes.md) 354. Recoveries and restores, tried on real nodes.
-- [358](358-the-main-job-tried-on-real-nodes.md) 358. The main job, chains and the upgrade, tried on real nodes.
-- [359](359-values-indexes-and-timers-tried-on-real-nodes.md) 359. Values, indexes and timers, tried on real nodes.
+- [358](358-the-main-job-tried-on-real-nodes.md) The main job, chains and the upgrade, tried on real nodes.
+- [359](359-values-indexes-and-timers-tried-on-real-nodes.md) Values, indexes and timers, tried on real nodes.
 - [360](360-a-trial-of-the-connector.md) A trial of the connector.
 - [361](361-trying-the-edges.md) Trying the manual, S3, watches and keys on real processes.
 - [362](362-the-default-order-measured.md) The default order, measured.
@@ -381,46 +381,47 @@ Where the runtime had guessed, it now records the missing fact, has the user sta
 - [382](382-hosting-by-capacity.md) Hosting by capacity.
 - [383](383-a-needed-replica-applies-last.md) A needed replica applies last.
 - [390](390-copies-that-no-write-waits-for.md) Copies that no write waits for.
-- [410](410-late-calls-wait-until-the-books-are-settled.md) A late call waits until the books are settled.
-- [411](411-a-diverged-replica-can-still-host.md) A diverged replica can still host.
+- [391](391-work-that-can-wait.md) Work that can wait.
 - [400](400-a-session-in-parts.md) A session in parts.
 - [401](401-the-hosts-processor-time.md) The host's processor time, and the collector.
 - [402](402-bursts-of-timers.md) Bursts of timers.
 - [403](403-small-receipts-designed.md) Small receipts: a design, not built.
-- [391](391-work-that-can-wait.md) Work that can wait.
-- [480](480-a-shard-that-has-moved-stays.md) A shard that has moved stays.
-- [481](481-what-a-commit-costs.md) What a commit costs.
-- [482](482-what-held-a-catch-up-back.md) What held a catch-up back.
-- [450](450-quick-failovers-and-chains-tried-on-real-nodes.md) Quick failovers, chains and kept logs, tried on real nodes.
+- [410](410-late-calls-wait-until-the-books-are-settled.md) A late call waits until the books are settled.
+- [411](411-a-diverged-replica-can-still-host.md) A diverged replica can still host.
+- [420](420-one-archive-of-the-logs.md) One archive of the shards' logs.
 - [430](430-actors-in-python.md) Actors in Python: workers that keep nothing, and lanes that run ahead.
 - [431](431-two-decoders.md) Two decoders for one value.
 - [432](432-a-worker-that-fails.md) A worker that fails, and forks.
-- [458](458-a-trial-of-actors-in-python.md) A trial of actors in Python.
 - [440](440-holding-and-pacing-a-service.md) Holding and pacing one service.
 - [441](441-seeing-a-bad-release.md) Seeing a bad release.
 - [442](442-redoing-refused-turns.md) Redoing refused turns.
 - [443](443-a-field-that-is-carried.md) A field that is carried.
 - [444](444-changing-the-retention.md) Changing the retention, and counting the disk.
+- [450](450-quick-failovers-and-chains-tried-on-real-nodes.md) Quick failovers, chains and kept logs, tried on real nodes.
 - [455](455-trying-the-repair-of-a-bad-release.md) Trying the repair of a bad release.
-- [420](420-one-archive-of-the-logs.md) One archive of the shards' logs.
+- [458](458-a-trial-of-actors-in-python.md) A trial of actors in Python.
 - [461](461-trying-the-archive.md) Trying the archive.
-- [520](520-a-standby-is-a-restore-that-does-not-finish.md) A standby is a restore that does not finish.
-- [525](525-trying-the-standby.md) Trying the standby on real processes.
+- [470](470-two-checks-that-went-with-overlapping-chains.md) Two checks that went with overlapping chains.
+- [471](471-a-busy-actor-at-a-late-host.md) A busy actor at a late host.
+- [472](472-gathering-plain-requests.md) Gathering plain requests.
+- [480](480-a-shard-that-has-moved-stays.md) A shard that has moved stays.
+- [481](481-what-a-commit-costs.md) What a commit costs.
+- [482](482-what-held-a-catch-up-back.md) What held a catch-up back.
+- [490](490-two-changes-to-the-store-reviewed.md) Two changes to the store, reviewed.
+- [491](491-a-memtable-by-hash.md) A memtable by hash, and reads that pass the line.
 - [500](500-a-bound-on-the-handlers-series.md) A bound on the handlers' series.
 - [501](501-overload-that-fed-on-itself.md) Overload that fed on itself.
 - [502](502-what-flat-actors-would-gain.md) What flat actors would gain, and what was done instead.
-- [490](490-two-changes-to-the-store-reviewed.md) Two changes to the store, reviewed.
 - [510](510-calls-under-an-operators-hold.md) Calls under an operator's hold.
 - [511](511-a-collection-that-no-test-can-see.md) A collection that no test can see.
+- [520](520-a-standby-is-a-restore-that-does-not-finish.md) A standby is a restore that does not finish.
+- [525](525-trying-the-standby.md) Trying the standby on real processes.
+- [530](530-go-in-workers-after-a-crash.md) Go in workers after a crash.
+- [535](535-a-trial-and-review-of-workers.md) A trial and review of workers after a crash.
 - [540](540-settling-the-books-for-every-loss.md) The books are settled only by a word that covers every loss.
 - [541](541-an-omitted-enum-needs-a-recorded-writer.md) An omitted enum is read only from a recorded writer.
 - [542](542-a-checksum-in-the-memtable.md) A checksum in the memtable, and what no check can do.
 - [543](543-refusing-to-drop-later-turns.md) A recovery does not drop other actors' later turns unasked.
 - [544](544-a-hold-that-outlasts-the-leases.md) A hold's answer outlasts the leases.
 - [545](545-four-fixes-tried-on-real-nodes.md) Four fixes tried on real nodes.
-- [530](530-go-in-workers-after-a-crash.md) Go in workers after a crash.
-- [535](535-a-trial-and-review-of-workers.md) A trial and review of workers after a crash.
-- [491](491-a-memtable-by-hash.md) A memtable by hash, and reads that pass the line.
-- [470](470-two-checks-that-went-with-overlapping-chains.md) Two checks that went with overlapping chains.
-- [471](471-a-busy-actor-at-a-late-host.md) A busy actor at a late host.
-- [472](472-gathering-plain-requests.md) Gathering plain requests.
+- [550](550-the-full-size-without-the-ring.md) The full size without the ring.
