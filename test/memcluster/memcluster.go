@@ -35,7 +35,7 @@ type Cluster struct {
 	Nodes  []*Node
 	Client *client.Client
 	HTTP   *http.Client
-	// Mortal gives the nodes that start from now on a sandbox, and lets [fatal.Die] kill them.
+	// Mortal gives workers to the nodes that start from now on, and lets [fatal.Die] kill them.
 	Mortal bool
 
 	t     *testing.T

@@ -41,7 +41,7 @@ const tillHangs = 3 * time.Minute
 func TestBugOneHangBarsMessage(t *testing.T) {
 	types := []actor.Definition{actor.Define("till", actor.On[jam]("jam"), actor.On[cashUp]("cash_up"))}
 	memcluster.Run(t, types, func(t *testing.T, c *memcluster.Cluster) {
-		c.Mortal = true // which gives the nodes a sandbox
+		c.Mortal = true // which gives the nodes workers
 		c.Found(3, `"shards": 1`)
 		defer time.Sleep(tillHangs)
 		sent := 0

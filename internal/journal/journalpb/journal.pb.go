@@ -3715,9 +3715,9 @@ type Stuck struct {
 	Timer  []byte                 `protobuf:"bytes,2,opt,name=timer,proto3" json:"timer,omitempty"`    // the name of the timer's row
 	Number uint64                 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"` // the mail's, the position that set the timer, or that of the refusal
 	Tries  uint32                 `protobuf:"varint,4,opt,name=tries,proto3" json:"tries,omitempty"`
-	// What a process printed when this message crashed it. It is retried only in a sandbox.
+	// What a process printed when this message crashed it. It is retried only in a worker.
 	Crash         string   `protobuf:"bytes,5,opt,name=crash,proto3" json:"crash,omitempty"`
-	CrashedIn     []uint64 `protobuf:"fixed64,90,rep,packed,name=crashed_in,json=crashedIn,proto3" json:"crashed_in,omitempty"` // of a call, which no sandbox may try: the executables that it has crashed
+	CrashedIn     []uint64 `protobuf:"fixed64,90,rep,packed,name=crashed_in,json=crashedIn,proto3" json:"crashed_in,omitempty"` // of a call that an earlier release parked: the executables that it has crashed
 	Cause         []byte   `protobuf:"bytes,6,opt,name=cause,proto3" json:"cause,omitempty"`                                    // an app.Cause
 	Doubt         Doubt    `protobuf:"varint,105,opt,name=doubt,proto3,enum=keelhaul.journal.Doubt" json:"doubt,omitempty"`     // why it is doubtful, from cluster version 11
 	Doubtful      bool     `protobuf:"varint,7,opt,name=doubtful,proto3" json:"doubtful,omitempty"`                             // it may have been applied in another form, so only an operator retries it

@@ -242,7 +242,7 @@ func (g *Gate) HasReplies() bool {
 // DisputesReplies reports whether the record has a form in which what they omit means something else.
 func (g *Gate) DisputesReplies() bool { return g.copy().disputesReplies(g.release) }
 
-// Survey is [Record.Survey] for this node. No quarantine guards it, so it runs none of the program's methods, and passes every word.
+// Survey is [Record.Survey] for this node. It does not pass the guard, so it runs none of the program's methods, and passes every word.
 func (g *Gate) Survey(ctx context.Context, census Census) (Survey, error) {
 	return g.copy().survey(ctx, g.release, census, false)
 }

@@ -92,7 +92,7 @@ func (s *stage) awaitParked(letters []*fragile) {
 // unpark retries or skips a letter until some node says what became of that.
 func (s *stage) unpark(f *fragile, action string) record.Event {
 	timeoutMs, giveUp := int64(1000), record.Now()+75*record.Second
-	if f.fatal { // a retry lasts until a sandbox has started and crashed, which nobody promises within a second
+	if f.fatal { // a retry lasts until a worker has started and crashed, which nobody promises within a second
 		timeoutMs, giveUp = 5000, record.Now()+15*record.Second
 	}
 	for try := 0; try < 60 && record.Now() < giveUp; try++ {
