@@ -425,3 +425,4 @@ Where the runtime had guessed, it now records the missing fact, has the user sta
 - [544](544-a-hold-that-outlasts-the-leases.md) A hold's answer outlasts the leases.
 - [545](545-four-fixes-tried-on-real-nodes.md) Four fixes tried on real nodes.
 - [550](550-the-full-size-without-the-ring.md) The full size without the ring.
+- [512](512-the-promises-checked-at-version-13.md) The promises checked at version 13.
