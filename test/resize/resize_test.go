@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os/exec"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -84,6 +85,17 @@ func balanced(nodes, shards int) func(api.Cluster) bool {
 	}
 }
 
+// balancedButForStandIns is balanced for a cluster under load, in which a node that is slower or busier sheds shards.
+func balancedButForStandIns(nodes, shards int) func(api.Cluster) bool {
+	return func(view api.Cluster) bool {
+		view.Nodes = slices.Clone(view.Nodes)
+		for i, n := range view.Nodes {
+			view.Nodes[i].Hosts += n.Shed - n.StandsIn
+		}
+		return balanced(nodes, shards)(view)
+	}
+}
+
 // underLoad runs change while clients use the given nodes, and checks the history.
 func (s stage) underLoad(via []*cluster.Node, change func(*checker.Recorder)) {
 	s.Helper()
@@ -125,14 +137,15 @@ func TestGrowSplitAndShrinkUnderLoad(t *testing.T) {
 			_, err := s.Add()
 			s.must(err)
 		}
-		s.await(via, "grown to 7", balanced(7, 48))
+		s.await(via, "grown to 7", balancedButForStandIns(7, 48))
 
 		s.keelhaul(via, "", "node remove n1", 1, "drain it first")
 		s.keelhaul(via, "", "node drain n1", 0, "can be removed")
 		s.keelhaul(via, "", "node remove n1", 0, "can be stopped")
 		s.must(s.Nodes[0].Terminate(s.Context()))
-		s.await(via, "shrunk to 6", balanced(6, 48))
+		s.await(via, "shrunk to 6", balancedButForStandIns(6, 48))
 	})
+	s.await(via, "even without load", balanced(6, 48))
 }
 
 func TestDeadNodeIsRebuiltUnderLoad(t *testing.T) {
