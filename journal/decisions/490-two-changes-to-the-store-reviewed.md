@@ -31,3 +31,12 @@ The rule is right. The commit had no test, and two faults.
 Both tests failed before the fixes. Each direction of the rule has a sabotage.
 
 Left as it is: a fetch's claim fades over about a second, so its bytes count twice meanwhile. That can only refuse.
+
+## A third fault, which the review missed
+
+`TestNeededCopiesSpareTheirNodeAndComeOnceThereIsRoom` then failed on one schedule: the late node filled its disk, and stopped.
+A trace of its writes showed an urgent copy that fitted, its flush, and then a checkpoint's flush that did not. By its size and its place that was the spilling of entries, which were fetched 4 s before.
+Their claim had faded, and they were not yet in the memtable, so no account had them.
+
+Copies and fetches now leave room for all entries that lie only in the log. That schedule passes, but so might any other change make it, and so a test of the account shows the rule.
+Merges and compactions still count neither those entries nor the copies' claims. They take only a part of what is free.

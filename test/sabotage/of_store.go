@@ -85,6 +85,12 @@ var _ = guard([]safeguard{
 		unseen: "it costs only time",
 	},
 	{
+		name: "room: urgent work leaves enough to spill the log's entries",
+		file: "internal/storage/disk",
+		find: "bytes += e.bytes", put: "if !BROKEN { bytes += e.bytes }",
+		test: "TestUrgentCopyLeavesRoomForTheEntriesInTheLog", unseen: "its disks are never full",
+	},
+	{
 		name: "flush: a late one goes first",
 		file: "internal/storage/disk",
 		find: "if p == nil || !p.late() {", put: "if BROKEN || p == nil || !p.late() {",

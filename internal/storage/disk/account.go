@@ -136,16 +136,17 @@ func (s *space) Fits(bytes int) bool {
 
 // SpendOnBacklog reports whether a replica may now fetch so many bytes of the entries that it has missed, and if so counts them.
 // A disk that is full already is not spared: its node must stop and say so, whether its replicas lag or not.
-// If commits wait for the replica, it leaves only the log its next segment, as an urgent copy does.
+// If commits wait for the replica, it leaves only [space.urgentFloor], as an urgent copy does.
 func (s *space) SpendOnBacklog(bytes int, urgent bool) bool {
 	copying := s.spending.copying.Load() // first, or a write that ends in between would count in neither
-	usage, known := s.freshest()         // since copies may have taken the room a moment ago
+	least := s.urgentFloor()
+	usage, known := s.freshest() // since copies may have taken the room a moment ago
 	if !known || s.full.Load() {
 		return true
 	}
-	floor := buffersInFloor*s.buffer + s.expected(usage)
+	floor := max(least, buffersInFloor*s.buffer+s.expected(usage))
 	if urgent {
-		floor = s.buffer / segmentsPerBuffer
+		floor = least
 	}
 	fits := func(fetched int64) bool {
 		return uint64(copiesOnDisk*fetched+max(copying, s.spending.copying.Load()))+floor <= usage.AvailBytes
@@ -161,6 +162,10 @@ func (s *space) SpendOnBacklog(bytes int, urgent bool) bool {
 	}
 }
 
+// urgentFloor is what even urgent work leaves: the log's next segment, and the room to spill its entries.
+// It must come before the disk is measured, or those that are spilled in between would count in neither.
+func (s *space) urgentFloor() uint64 { return s.buffer/segmentsPerBuffer + s.unspilled.unspilled() }
+
 // freshest is [space.spare], or if that fails, what it last said to [Disk.WatchRoom].
 func (s *space) freshest() (_ vfs.DiskUsage, known bool) {
 	usage, err := s.spare()
@@ -172,11 +177,11 @@ func (s *space) freshest() (_ vfs.DiskUsage, known bool) {
 
 // ClaimForCopy sets room above the floor aside for so many bytes of a shard's copy, which may go through the log.
 // Unless it returns nil, the caller writes them and then calls the result. Like [space.SpendOnBacklog], it does not spare a full disk.
-// A small copy without which its shard has no majority is urgent, and leaves only the log its next segment.
+// A small copy without which its shard has no majority is urgent, and leaves only [space.urgentFloor].
 func (s *space) ClaimForCopy(bytes int, logged, urgent bool) (written func()) {
-	need, floor := int64(bytes), buffersInFloor*s.buffer
-	if urgent {
-		floor = s.buffer / segmentsPerBuffer
+	need, floor := int64(bytes), s.urgentFloor()
+	if !urgent {
+		floor = max(floor, buffersInFloor*s.buffer)
 	}
 	if logged {
 		need *= 2 // and then into the tree

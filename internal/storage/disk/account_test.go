@@ -326,7 +326,7 @@ func TestCopyAndFetchDoNotBothGetTheLastRoom(t *testing.T) {
 	} {
 		for _, overlap := range []bool{false, true} {
 			files, granted := vfs.NewMem(), 0
-			s := &space{buffer: 1 << 20, unflushed: memtable.New(0)}
+			s := &space{buffer: 1 << 20, unflushed: memtable.New(0), unspilled: newEntryIndex()}
 			files.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: s.buffer + room, TotalBytes: tightDisk})
 			pending := claims[:]
 			claimNext := func() {
@@ -353,10 +353,43 @@ func TestCopyAndFetchDoNotBothGetTheLastRoom(t *testing.T) {
 }
 
 func TestFetchGoesByTheLastMeasurementIfTheDiskGivesNone(t *testing.T) {
-	s := &space{buffer: 1 << 20, unflushed: memtable.New(0)}
+	s := &space{buffer: 1 << 20, unflushed: memtable.New(0), unspilled: newEntryIndex()}
 	s.env.FS = hookedUsageFS{vfs.NewMem(), func() error { return errors.New("statfs fails") }}
 	s.spending.renew(vfs.DiskUsage{AvailBytes: s.buffer, TotalBytes: tightDisk}, nil)
 	if s.SpendOnBacklog(4<<10, false) {
 		t.Error("it goes below the floor")
 	}
+}
+
+// Entries that are kept for an absent replica are written once more, as their segment is freed.
+func TestUrgentCopyLeavesRoomForTheEntriesInTheLog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		files := onSmallDisk(vfs.NewMem())
+		d := openWatched(t, files, 8<<20)
+		const entries, entryBytes, copyBytes = 6, 64 << 10, 128 << 10
+		for index := range uint64(entries) {
+			b := d.DB.NewBatch()
+			b.SetEntry(1, index, freshNoise(entryBytes))
+			must(t, errors.Join(d.Sync(b), b.Close()))
+		}
+		time.Sleep(10 * time.Second) // so that no further writes are expected
+		wantGranted := func(want bool) {
+			t.Helper()
+			files.Resize(files.Used() + int64(d.buffer/segmentsPerBuffer) + 2*copyBytes + entries*entryBytes/2)
+			written := d.ClaimForCopy(copyBytes, true, true)
+			if written != nil {
+				written()
+			}
+			if fetched := d.SpendOnBacklog(copyBytes/2, true); fetched != want || (written != nil) != want {
+				t.Errorf("a copy goes on: %v, and a fetch: %v, want %v", written != nil, fetched, want)
+			}
+			files.Resize(tightDisk)
+		}
+		wantGranted(false)
+		b := d.DB.NewBatch()
+		b.DeleteEntries(1, 0, entries)
+		must(t, errors.Join(d.Sync(b), b.Close()))
+		time.Sleep(10 * time.Second)
+		wantGranted(true)
+	})
 }

@@ -77,6 +77,7 @@ type loggedEntry struct {
 // shardEntries is where one shard's entries are. One that is logged hides any row of its index.
 type shardEntries struct {
 	logged  []loggedEntry // by index
+	bytes   uint64        // of those
 	treeEnd uint64        // the tree has none from this index on
 }
 
@@ -87,7 +88,11 @@ func (e *shardEntries) find(index uint64) (int, bool) {
 // forget removes the logged entries from lo up to hi.
 func (e *shardEntries) forget(lo, hi uint64) {
 	i, _ := e.find(lo)
-	if j, _ := e.find(hi); i == 0 {
+	j, _ := e.find(hi)
+	for _, l := range e.logged[i:j] {
+		e.bytes -= uint64(l.size)
+	}
+	if i == 0 {
 		e.logged = e.logged[j:]
 	} else {
 		e.logged = slices.Delete(e.logged, i, j)
@@ -169,12 +174,24 @@ func (x *entryIndex) note(w entryWrite, at wal.Position, b *Batch) {
 		e.forget(w.index, w.index+1)
 		e.treeEnd = max(e.treeEnd, w.index+1)
 	default:
+		e.bytes += uint64(logged.size)
 		if i, found := e.find(w.index); found {
+			e.bytes -= uint64(e.logged[i].size)
 			e.logged[i] = logged
 		} else {
 			e.logged = slices.Insert(e.logged, i, logged)
 		}
 	}
+}
+
+// unspilled is the size of the entries that lie only in the log.
+func (x *entryIndex) unspilled() (bytes uint64) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	for _, e := range x.shards {
+		bytes += e.bytes
+	}
+	return bytes
 }
 
 // from returns the shard's first logged entry from an index on.

@@ -37,6 +37,7 @@ type space struct {
 	buffer    uint64
 	failure   *failure
 	unflushed *memtable.Table
+	unspilled *entryIndex
 	short     chan struct{} // wakes the [reclaimer]
 	pressed   chan struct{} // and the [rewriter]
 

@@ -83,7 +83,7 @@ func (d *Disk) startStore(options *pebble.Options, sorted runs.Config, segmentBy
 		return err
 	}
 	d.db, d.DB = db, newStore(t, wal.Folder{FS: d.guard, Dir: d.folder.store}, window)
-	d.unflushed = d.DB.recent
+	d.unflushed, d.unspilled = d.DB.recent, d.DB.entries
 	d.checkpoints.store, d.checkpoints.compactions = d.DB, compactions
 	_, writers := options.CompactionConcurrencyRange()
 	retired := make(chan struct{}, 1)
