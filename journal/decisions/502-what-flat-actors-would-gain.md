@@ -55,3 +55,22 @@ Three nodes on a separate machine of 32 cores, without TLS, three runs each in t
 | One actor with the whole mix | 32, 39, 39; 118, 115, 100 | 45, 47, 42; 104, 98, 99 |
 
 The first run before had refusals and a p99 of 281 ms. Without it the gain at saturation is 6% of the processor time, and none is shown in the rate.
+
+## A million timers
+
+With these changes and the store's of the same day, a burst ran faster and **sends waited longer** than in [402](402-bursts-of-timers.md), where the longest wait was 131 to 187 ms.
+Our guess is that the convoy at the line for reads had been holding the burst back. So the window of unsaved timers fell from 256 for each core to 48, and its floor for a shard from 64 to 16.
+
+Three nodes on 12 cores of the separate machine, three runs each in turn.
+
+| Window | Thousands of timers a second | µs each | Sends' median, ms | Their longest |
+| --- | --- | --- | --- | --- |
+| 256 | 172, 181, 169 | 69, 65, 70 | 65, 73, 72 | 285, 269, 257 |
+| **48** | 182, 174, 171 | 65, 68, 69 | 36, 34, 34 | 172, 143, 170 |
+
+**The 100 ms and the 40 µs are still missed.** The price is paid where commits are slow: at 100 ms a burst drains at 480 timers a second for each core, a fifth of what it did.
+That figure is reckoned, and not measured. A window that grows with a shard's quickest commit would have both.
+
+## A fresh profile for the compiler
+
+In the same runs, saturated, it took 97, 90 and 98 µs an event against 138, 96 and 102. That is less in each pair, but within the noise, so the old profile stays. The new one is in the history.
