@@ -19,6 +19,7 @@ func TestAStepServesOnlyItsOwnInput(t *testing.T) {
 		"AfterLoss": {func(in *Input) { in.AfterLoss = true }},
 		// The turn takes the step's time. The rest are used only by Finish, or by a step in its own turn.
 		"Now": {}, "Rows": {}, "Rand": {}, "MayEncode": {}, "Renew": {}, "BodyRead": {}, "Step": {},
+		"Read": {}, // which is only Body, decoded
 	}
 	step := &Step{Message: "m"}
 	if step.Serves("m", new(Input)) {

@@ -196,6 +196,7 @@ func TestACallCanRenewItsTime(t *testing.T) {
 func TestAllOfAnInputTravels(t *testing.T) {
 	for f := range reflect.TypeFor[app.Input]().Fields() {
 		if _, ok := reflect.TypeFor[begin]().FieldByName(f.Name); !ok && f.Name != "Rows" && f.Name != "Renew" && f.Name != "Rand" && f.Name != "MayEncode" && f.Name != "BodyRead" &&
+			f.Name != "Read" && // a worker decodes Body itself
 			f.Name != "Step" { // which only Python's handlers have
 			t.Errorf("begin lacks %s", f.Name)
 		}
