@@ -137,16 +137,16 @@ func (m *metrics) countBatch(outcome api.Code, sends int) {
 
 // routeMetrics has its labels looked up ahead of time for the common case.
 type routeMetrics struct {
-	ok       prometheus.Counter
+	ok       prometheus.Counter // nil unless the route is timed
 	byStatus *prometheus.CounterVec
 	latency  prometheus.Observer // nil unless the route is timed
 }
 
 func (m *metrics) forRoute(name string) routeMetrics {
 	byStatus := m.requests.MustCurryWith(prometheus.Labels{"route": name})
-	r := routeMetrics{ok: byStatus.WithLabelValues("200"), byStatus: byStatus}
+	r := routeMetrics{byStatus: byStatus}                    // most routes are never asked, and have no series until they are
 	if name == "send" || name == "batch" || name == "read" { // each costs 22 series a node
-		r.latency = m.latency.WithLabelValues(name)
+		r.ok, r.latency = byStatus.WithLabelValues("200"), m.latency.WithLabelValues(name)
 	}
 	return r
 }
@@ -155,7 +155,7 @@ func (m *routeMetrics) observe(status int, took time.Duration) {
 	if m.latency != nil {
 		m.latency.Observe(took.Seconds())
 	}
-	if status == http.StatusOK {
+	if status == http.StatusOK && m.ok != nil {
 		m.ok.Inc()
 		return
 	}
