@@ -6,7 +6,7 @@
 
 ## Method
 
-Two chains of clusters ran side by side for half an hour, one with its archive in a folder and one in SeaweedFS. Each successor became the next primary, so every check covered all that had been sent in its chain.
+Two chains of clusters ran side by side for 29 minutes, one with its archive in a folder and one in SeaweedFS. Each successor became the next primary, so every check covered all that had been sent in its chain.
 A cluster had three to six `parcelwise serve` processes with TLS, and 8 or 32 shards. All shared four cores with a test suite. The mends below went in during the first five minutes, but for the last, which ran only in the last three.
 
 Clients sent about 300 messages a second to uneven keys: fees, deadlines and settlements. They recorded when each was acknowledged, and at which position. A stand-in for the payment provider kept books by idempotency key. After each promotion:
@@ -29,12 +29,12 @@ Clients sent about 300 messages a second to uneven keys: fees, deadlines and set
 
 ## Results
 
-The first 26 minutes had 61 promotions, 636,684 messages and 19,967 debits. No check failed: no double payment, no loss from before a stated cut, and no fee without its charge. The one second primary within the manual's steps is mended below.
+There were 68 promotions, 697,440 messages and 21,832 debits. No check failed: no double payment, no loss from before a stated cut, and no fee without its charge. The one second primary within the manual's steps is mended below.
 
 | | Seen | Aim |
 | --- | --- | --- |
 | From the first lost acknowledgement to the last, with the primary killed or frozen | up to 0.95 s | 2 s |
-| The same amid faults of single nodes, in 16 runs | up to 0.82 s, but for 1.7 and 3.0 s | 5 s |
+| The same amid faults of single nodes, in 21 runs | up to 0.82 s, but for 1.7, 1.7, 1.9 and 3.0 s | 5 s |
 | `promote`, from its start to its exit | 0.2 to 0.9 s; up to 1.7 s after the bucket's outage or with `--delay` | 10 s |
 | The same with a base to load, or to load again | 1.2 to 7.7 s | |
 
