@@ -43,7 +43,7 @@ In one run on busy cores, `TestEverythingAtOnce/256MiB` then failed with a peak 
 
 ## What is left
 
-- **The aim of 5% of the rate, and no worse a p99, through the loss of a zone at 100,000 events a second, is not measured.** No quiet machine was free. On the shared one, the p99 at 20,000 a second was 36 ms before the archive was started and 33 ms after, but other runs gave 53 to 350 ms with or without it.
+- **The aim of 5% of the rate, and no worse a p99, is neither shown nor refuted.** [525](525-trying-the-standby.md#the-archives-cost-to-the-primary) has three pairs of runs through a zone's loss, which differ too much among themselves.
 - **A restore is bounded by one machine.** At 10 to 20 µs an event, a day's log of a million events a second would take 32 cores 8 to 15 hours, by calculation. Such a cluster needs a shorter `--base-every`, or a standby.
 - There are no cuts of the time of a bucket's outage, although the logs of that time are shipped. Ticks could go on, and be recorded later.
 - Balancing does not wait for the archive. A replica that was copied during an outage, and then leads, costs its shard a new base. A follower could ship in its place.

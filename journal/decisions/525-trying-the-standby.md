@@ -49,6 +49,30 @@ A primary that had been cut off from its bucket for 8 s lost those 8 s, and the 
 | A primary that waited for its bucket told clients that its shards had lost their replicas, and named `keelhaul recover`. | | It gives them the reason that `/readyz` gave. |
 | By reading: an archive that was stopped and started again claimed the old agreement for a round, while no node looked for a seal. | | A record claims it only while the table does. |
 
+## The archive's cost to the primary
+
+Nine nodes of three cores, with TLS, took 100,000 events a second on a separate machine of 32 cores, at b1af1001. One zone was frozen for 22 s. Runs without and with an archive alternated.
+The archive was a folder in memory, so **S3's TLS, hashing and waits are not in these figures.** Each p99 is that of the median second, and then of the worst.
+
+| Archive | CPU an event, µs | p99 with all up, ms | With the zone down | After its return | Longest wait, s |
+| --- | --- | --- | --- | --- | --- |
+| None | 170 | 234, 1,368 | 58, 118 | 393, 1,081 | 2.2 |
+| None | 154 | 19, 30 | 31, 53 | 311, 692 | 1.1 |
+| None | 149 | 24, 39 | 34, 44 | 455, 1,073 | 2.1 |
+| On | 164 | 23, 38 | 34, 70 | 42, 54 | 0.4 |
+| On | 164 | 26, 44 | 42, 83 | 49, 371 | 0.9 |
+| On | 149 | 24, 36 | 33, 90 | 303, 1,155 | 1.8 |
+
+Every run sent all its events, and had no wrong answer. The archive took about 210 bytes an event, and its records were never more than 1.8 s apart.
+
+The median CPU rose by 6%, against an aim of 5% of the rate. But the runs without an archive span 14%, so that settles nothing, and the highest rate was not measured. The machine's host took time from the first two of those runs.
+The medians of the p99 are the same with all up and with the zone down. The worst second with the zone down was 70 to 90 ms, against 44 to 118. No reason is known why an archive would help the return, so take that for chance.
+
+## `switchover` is not built
+
+To lose nothing, a shard must commit no turn after the last cut, and only its machine can promise that. Refusing requests at the gateway would leave those that are already admitted, and the timers.
+An epoch that closes the shard would do, but a backup raises epochs too, and an abort must reopen it. For clients to cross, the successor must also take the primary's id and history, where a standby is founded with its own.
+
 ## What is left
 
 - **A primary that is frozen or running at a promotion works until it reads the seal.** Two that ran gave their last acknowledgement 0.8 and 1.0 s after `promote` had returned, and made 10 and 8 calls. Four that were thawed acknowledged nothing, but one that was thawed without its bucket took 755 sends in 10 s, and stopped when that came back.
