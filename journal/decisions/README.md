@@ -414,6 +414,7 @@ Where the runtime had guessed, it now records the missing fact, has the user sta
 - [502](502-what-flat-actors-would-gain.md) What flat actors would gain, and what was done instead.
 - [510](510-calls-under-an-operators-hold.md) Calls under an operator's hold.
 - [511](511-a-collection-that-no-test-can-see.md) A collection that no test can see.
+- [512](512-the-promises-checked-at-version-13.md) The promises checked at version 13.
 - [520](520-a-standby-is-a-restore-that-does-not-finish.md) A standby is a restore that does not finish.
 - [525](525-trying-the-standby.md) Trying the standby on real processes.
 - [530](530-go-in-workers-after-a-crash.md) Go in workers after a crash.
@@ -425,4 +426,4 @@ Where the runtime had guessed, it now records the missing fact, has the user sta
 - [544](544-a-hold-that-outlasts-the-leases.md) A hold's answer outlasts the leases.
 - [545](545-four-fixes-tried-on-real-nodes.md) Four fixes tried on real nodes.
 - [550](550-the-full-size-without-the-ring.md) The full size without the ring.
-- [512](512-the-promises-checked-at-version-13.md) The promises checked at version 13.
+- [551](551-the-full-size-after-the-mends-of-overload.md) The full size after the mends of overload, and the debt of merges.
