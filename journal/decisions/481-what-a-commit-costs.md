@@ -49,7 +49,7 @@ One machine of 32 cores, TLS, three alternating runs of 5 or 6 s. Latencies are 
 **Only the period moves the cost,** and shorter rounds did not shorten a busy node's events. A node that is over 60% busy, or overloaded, now takes the longest round that keeps to twice a commit.
 That also keeps a robbed node in rounds. At full size one had dropped out of them while it was overloaded, since it counted few writes against all its cores.
 
-The last rows let rounds of 16 ms begin at commits of 8. That may be what raised the nine nodes' p99, so they now begin at commits of 16.
+The last rows let rounds of 16 ms begin at commits of 8. That may be what raised the nine nodes' p99, so they now begin at commits of 16. We have not timed that last form, nor callers in closed loops, nor the clusters of three again.
 
 - **Fixed long rounds, or a period by use alone,** save 8 to 26%. But callers that each wait for an answer would then be held to a round each, with processors idle ([250](250-a-busy-node-works-in-rounds.md)). We found no fact that tells those from others.
 - **The waiting write** saves 1 to 3%, which is within the noise, for one more timer. It is not kept.
