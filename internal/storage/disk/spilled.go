@@ -37,9 +37,10 @@ func (t *tree) logCuts(w *memtable.Window) (cuts [][]byte, _ error) {
 		before, next := extents[i-1], &extents[i]
 		if bytes.Compare(next.Start, before.End) <= 0 {
 			*next = extent{cover(before.Span, next.Span), before.bytes + next.bytes}
-		} else if between, err := t.db.EstimateDiskUsage(before.End, next.Start); err != nil {
-			return nil, err
-		} else if between >= longLog || before.bytes >= longLog || next.bytes >= longLog {
+			continue
+		}
+		between := t.bytesInTables(Span{Start: before.End, End: next.Start})
+		if between >= longLog || before.bytes >= longLog || next.bytes >= longLog {
 			cuts = append(cuts, next.Start)
 		}
 	}

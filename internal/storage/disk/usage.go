@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/keelhaul/keelhaul/internal/storage/runs"
 )
 
@@ -37,13 +39,25 @@ func (s *Store) SizeOf(spans []Span) (bytes int64, _ error) {
 	sorted := s.tree.runs.View()
 	defer sorted.Release()
 	for _, span := range spans {
-		inTables, err := s.tree.db.EstimateDiskUsage(span.Start, span.End)
-		if err != nil {
-			return 0, err
-		}
-		bytes += int64(inTables) + sorted.SizeOf(runs.Span(span))
+		bytes += int64(s.tree.bytesInTables(span)) + sorted.SizeOf(runs.Span(span))
 	}
 	return bytes, nil
+}
+
+// bytesInTables is not Pebble's EstimateDiskUsage, which in 2.1.7 races with the choice of a compaction.
+// Like that, it takes a table that cannot be read for no error: the readers of its rows deal with damage.
+func (t *tree) bytesInTables(s Span) (bytes uint64) {
+	inSpan := pebble.WithKeyRangeFilter(s.Start, s.End)
+	levels, err := t.db.SSTables(inSpan, pebble.WithApproximateSpanBytes())
+	if err != nil {
+		return 0
+	}
+	for _, tables := range levels {
+		for _, table := range tables {
+			bytes += table.ApproximateSpanBytes
+		}
+	}
+	return bytes
 }
 
 // usedBytes needs the lock, and an open store.
