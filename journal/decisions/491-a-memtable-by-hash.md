@@ -37,6 +37,8 @@ These are three nodes of two cores with TLS, on a separate machine of 32, satura
 
 The first two rows' clusters ran side by side for 24 s. The others ran in turn for only 5 s, with their files dropped from the kernel's cache twice a second.
 The last row looked worse, so 4 now leaves heads alone.
+We then ran that load by itself for 10 s, on 745 MB a node. It served 5.5, 5.3 and 5.4 thousand a second before, and 5.6, 5.3 and 5.6 with all four changes.
+With 512 MiB the old code served 34.6 to 35.3 thousand, and the rig's time limit cut off each run of the new. **The aim was 55, and nothing here brings it nearer.** Why half the memory costs six sevenths of the rate is not known.
 
 **So 1 to 3 save 2 to 3%, where we had expected 8.** In a profile, writes to the memtable fell from 12% to 7 and looks in it from 2.1 to 1.0, but the flush now pays for the order.
 `BenchmarkEvent`, with its flush, went from 2.2-2.6 µs to 1.8-2.2 on a busy machine. What is left is mostly to write 400 bytes to fresh memory, and to read them again.
