@@ -5,6 +5,8 @@ import (
 	"strconv"
 	"testing"
 	"time"
+
+	"github.com/keelhaul/keelhaul/internal/base/api"
 )
 
 // The first copy has failed and goes again, while the calls between the two are still in flight.
@@ -29,18 +31,62 @@ func TestRepeatNeverNamesItself(t *testing.T) {
 	}
 }
 
-func TestHostThatHasRefusedGetsShortChainsForAWhile(t *testing.T) {
-	var q requester
-	q.chained.Store(true)
-	s, began := newSender(), time.Now()
-	for _, answer := range []struct {
-		after   time.Duration
-		refused bool
-		want    time.Duration
-	}{{0, false, chainTime}, {0, true, sharedChainTime}, {time.Second, false, sharedChainTime}, {refusalMemory, false, chainTime}} {
-		s.done(new(batch), feedback{refused: answer.refused}, began.Add(answer.after))
-		if got := q.limitsOfChains(s, new(node)).turns; got != answer.want {
-			t.Errorf("after %+v, a chain may take %v", answer, got)
+// refusedLine has had its first calls turned away. So many others went behind those, and are still in flight.
+func refusedLine(refused, inFlight, fresh int) *line {
+	l := &line{shard: new(shard), overlaps: true}
+	for i := range refused + inFlight + fresh {
+		l.push(&call{Message: Message{ID: strconv.Itoa(i)}, hash: uint64(i)})
+	}
+	var earlier batch
+	earlier.add(l, refused+inFlight)
+	for _, k := range earlier.sealed().calls[:refused] {
+		l.landed(k)
+		k.note(&outcome{err: api.Errorf(api.CodeOverloaded, "busy")}, nil)
+	}
+	l.cursor, l.failures = l.head, 1
+	return l
+}
+
+func TestRefusedChainGoesAgainWholeAndThenItsHeadAlone(t *testing.T) {
+	for failures, want := range map[int]int{1: 5, 2: 1} {
+		l := refusedLine(5, 0, 3)
+		l.failures = failures
+		var b batch
+		b.add(l, 100)
+		if len(b.calls) != want {
+			t.Errorf("after %d refusals %d calls went, want %d", failures, len(b.calls), want)
+		}
+	}
+}
+
+func TestNothingNewGoesBehindAGap(t *testing.T) {
+	l := refusedLine(2, 3, 4)
+	var gap, behind batch
+	gap.add(l, 100)
+	gap.sealed()
+	l.failures = 0 // as when its head has had its turn
+	behind.add(l, 100)
+	if len(gap.calls) != 2 || len(behind.calls) != 0 {
+		t.Errorf("%d calls filled the gap, and %d went behind it", len(gap.calls), len(behind.calls))
+	}
+}
+
+func TestReachFallsOnlyIfAnAttemptRunsOutOrOthersWait(t *testing.T) {
+	for _, c := range []struct {
+		overlaps, failed bool
+		headroom         float64
+		want             int
+	}{
+		{overlaps: true, headroom: 0.5, want: 100},
+		{overlaps: true, headroom: 4, want: 160},
+		{overlaps: true, failed: true, headroom: 0.5, want: 20},
+		{overlaps: true, failed: true, headroom: 4, want: 100},
+		{headroom: 0.5, want: 20},
+	} {
+		l := &line{overlaps: c.overlaps, reach: 100}
+		l.noteReach(&call{link: 40}, c.headroom, c.failed)
+		if got := l.mostInFlight(); got != c.want {
+			t.Errorf("%+v: the reach is %d", c, got)
 		}
 	}
 }

@@ -10,8 +10,38 @@ var _ = guard([]safeguard{
 	{
 		name: "client: refused messages go ahead of newer ones",
 		file: "client/sender.go",
-		find: "return last != nil && (last.Code", put: "return !BROKEN && last != nil && (last.Code",
+		find: "return turnsAway(k.lastErr)", put: "return !BROKEN && turnsAway(k.lastErr)",
 		test: "TestRefusedMessagesGoAheadOfNewerOnes", unseen: clientManners,
+	},
+	{
+		name: "client: a late answer leaves a busy actor its calls in flight",
+		file: "client/chain.go",
+		find: "(failed || !l.overlaps)", put: "(BROKEN || failed || !l.overlaps)",
+		test: "TestReachFallsOnlyIfAnAttemptRunsOutOrOthersWait", unseen: clientManners,
+	},
+	{
+		name: "client: a late host gets fewer and larger batches",
+		file: "client/sender.go",
+		find: "max(s.requests/eagerRequests, 1)", put: "max(map[bool]int{false: s.requests}[BROKEN]/eagerRequests, 1)",
+		test: "TestBusyActorsKeepUpWithAStrainedHost", unseen: clientManners,
+	},
+	{
+		name: "client: nothing new goes behind a gap",
+		file: "client/chain.go",
+		find: "case l.head.attempts > 0:", put: "case !BROKEN && l.head.attempts > 0:",
+		test: "TestNothingNewGoesBehindAGap", unseen: clientManners,
+	},
+	{
+		name: "client: a refused chain goes again whole",
+		file: "client/line.go",
+		find: "return l.failures == 1 &&", put: "return !BROKEN && l.failures == 1 &&",
+		test: "TestRefusedChainGoesAgainWholeAndThenItsHeadAlone", unseen: clientManners,
+	},
+	{
+		name: "client: a window widens slowly after a long wait",
+		file: "client/sender.go",
+		find: "if waited > window.Target { s.jammed", put: "if !BROKEN && waited > window.Target {\ns.jammed",
+		test: "TestSender", unseen: clientManners,
 	},
 	{
 		name: "client: the inbox is emptied though nothing follows",
