@@ -11,7 +11,7 @@ import (
 func (d *dispatcher) request(ctx context.Context, s *sender, b *batch, n *node, wanted *need) {
 	left := time.Now()
 	outcomes, advice := d.requester.post(ctx, n, b.attempt, b.calls, wanted, func(acks []api.EarlyAck) {
-		d.landEarly(s, b, n, acks)
+		d.landEarly(s, b, acks)
 	})
 	took, waited := time.Since(left), advice.waited
 
@@ -26,7 +26,7 @@ func (d *dispatcher) request(ctx context.Context, s *sender, b *batch, n *node, 
 	lines := make([]*line, 0, len(b.calls))
 	var failing []*shard
 	trip := s.plainTrip(b, outcomes, took)
-	headroom := s.headroom(took, waited, d.requester.limitsOfChains(s, n))
+	headroom := s.headroom(took, waited, &d.requester)
 	for i := range outcomes {
 		k, o := b.calls[i], &outcomes[i]
 		if o.early && k.landsEarly() {
@@ -36,7 +36,7 @@ func (d *dispatcher) request(ctx context.Context, s *sender, b *batch, n *node, 
 		lines = append(lines, k.line)
 		sh, sign := d.routing.find(k.line.slice), signOf(o.err)
 		o.trip, o.headroom = trip, headroom
-		k.refusedByHost = sign == overloaded && n == sh.host
+		k.refusedByHost = n == sh.host && turnsAway(o.err)
 		d.land(k, o, &out)
 		f.worked = f.worked || sign == served || sign == actorFailed
 		switch sign {
@@ -70,7 +70,7 @@ func (d *dispatcher) request(ctx context.Context, s *sender, b *batch, n *node, 
 }
 
 // landEarly takes in acknowledgements that have come ahead of the rest of their batch.
-func (d *dispatcher) landEarly(s *sender, b *batch, n *node, acks []api.EarlyAck) {
+func (d *dispatcher) landEarly(s *sender, b *batch, acks []api.EarlyAck) {
 	out, lines := make(results, 0, len(acks)), make([]*line, 0, len(acks))
 	d.mu.Lock()
 	defer func() { d.unlockAndDeliver(out) }()
@@ -80,7 +80,7 @@ func (d *dispatcher) landEarly(s *sender, b *batch, n *node, acks []api.EarlyAck
 	d.emptyInbox()
 	now := time.Now()
 	o := outcome{trip: now.Sub(b.left)}
-	o.headroom = s.headroom(o.trip, s.waited, d.requester.limitsOfChains(s, n))
+	o.headroom = s.headroom(o.trip, s.waited, &d.requester)
 	for _, a := range acks {
 		if k := b.calls[a.Place]; k.landsEarly() {
 			lines, o.ack = append(lines, k.line), a.Ack
@@ -105,7 +105,7 @@ func (d *dispatcher) land(k *call, o *outcome, out *results) {
 	switch next.step {
 	case spent:
 		l.failures = 0
-		l.noteReach(k, o.headroom)
+		l.noteReach(k, o.headroom, false)
 		l.stopAndWait.noteTurn(k, o.trip, d.requester.attemptTimeout)
 		room.setStalled(l, false)
 		d.backlog.settle(k, o.ack, o.err, out)
@@ -113,12 +113,15 @@ func (d *dispatcher) land(k *call, o *outcome, out *results) {
 	case rejected:
 		d.backlog.reject(k, o.err.(*api.Error), out)
 		return
-	case reconnect:
+	case reconnect, followAgain:
 		l.failures = max(l.failures, 1)
 	case backOff:
 		d.rest(l, o.retryAfter)
 	case backOffFar:
 		d.rest(l, stuckPause(l.failures))
+	}
+	if k == l.head && k.link > 1 && !api.HasCode(o.err, api.CodePredecessorMissing) {
+		l.noteReach(k, o.headroom, true)
 	}
 	if next.beginsDoubt {
 		k.beginDoubt()

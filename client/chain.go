@@ -26,7 +26,12 @@ func (l *line) mayFollow(k *call) bool {
 	switch {
 	case room <= 0 || k.prev.ID == k.ID || k.repeat && k.repeatsBeyondItsChain():
 		return false
-	case k.prev.boarding || k.prev == l.head:
+	case k.prev.boarding:
+		return true
+	case l.head.attempts > 0:
+		// The line has a gap. What went behind it would wait at the host, perhaps in vain, and leave the next gap.
+		return false
+	case k.prev == l.head:
 		return true
 	}
 	// To name all that are ahead must cost little beside the chain that it begins.
@@ -107,7 +112,6 @@ const (
 	// chainTime is how long the turns of a line's calls in flight should take at most, so that none outlasts its attempt.
 	chainTime = 600 * time.Millisecond
 	// sharedChainTime is for a cluster that answers a batch only as a whole. All else in it waits for those turns.
-	// It is also for a host that refuses, since one refusal breaks a whole chain.
 	sharedChainTime = 100 * time.Millisecond
 
 	leastReach = 2
@@ -125,27 +129,23 @@ func (l *line) mostInFlight() int {
 	return int(max(l.reach, leastReach))
 }
 
-// noteReach takes in that a call has had its turn, in a batch with that [sender.headroom].
-func (l *line) noteReach(k *call, headroom float64) {
+// noteReach takes in the end of a call's attempt, in a batch with that [sender.headroom], when all ahead of it have
+// had their turns. A late answer alone does not shorten the reach: it is mostly the host that is slow, and a busy
+// actor then needs more calls in flight and not fewer. It does if others wait for those turns, or the attempt has run out.
+func (l *line) noteReach(k *call, headroom float64, failed bool) {
 	fits := int(min(max(float64(k.link)*headroom, 1), lineWindow))
-	if headroom < 1 || fits > l.mostInFlight() {
+	tooLong := headroom < 1 && (failed || !l.overlaps)
+	if tooLong || !failed && fits > l.mostInFlight() {
 		l.reach = reach(fits)
 	}
 }
 
-// chainLimits are how long a batch's turns may take, and the whole of it.
-type chainLimits struct{ turns, whole time.Duration }
-
-func (q *requester) limitsOfChains(s *sender, n *node) chainLimits {
-	if q.chains() && !s.refusing {
-		return chainLimits{chainTime, q.patience(n) / 2}
-	}
-	return chainLimits{sharedChainTime, q.attemptTimeout / 2}
-}
-
 // headroom returns how many times as long the chains of a batch could have been.
 // Their turns are what it took beyond the queue and the way.
-func (s *sender) headroom(took, waited time.Duration, most chainLimits) float64 {
-	turns := max(took-waited-s.trip, 1)
-	return min(float64(most.turns)/float64(turns), float64(most.whole)/float64(max(took, 1)))
+func (s *sender) headroom(took, waited time.Duration, q *requester) float64 {
+	turns := float64(max(took-waited-s.trip, 1))
+	if q.chains() {
+		return float64(chainTime) / turns
+	}
+	return min(float64(sharedChainTime)/turns, float64(q.attemptTimeout/2)/float64(max(took, 1)))
 }

@@ -29,22 +29,6 @@ func TestRepeatNeverNamesItself(t *testing.T) {
 	}
 }
 
-func TestHostThatHasRefusedGetsShortChainsForAWhile(t *testing.T) {
-	var q requester
-	q.chained.Store(true)
-	s, began := newSender(), time.Now()
-	for _, answer := range []struct {
-		after   time.Duration
-		refused bool
-		want    time.Duration
-	}{{0, false, chainTime}, {0, true, sharedChainTime}, {time.Second, false, sharedChainTime}, {refusalMemory, false, chainTime}} {
-		s.done(new(batch), feedback{refused: answer.refused}, began.Add(answer.after))
-		if got := q.limitsOfChains(s, new(node)).turns; got != answer.want {
-			t.Errorf("after %+v, a chain may take %v", answer, got)
-		}
-	}
-}
-
 // The host is so far that the pace alone would let only a few calls into each batch.
 func TestPaceDoesNotCutAChainShort(t *testing.T) {
 	for name, c := range map[string]struct {

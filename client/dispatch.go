@@ -32,7 +32,7 @@ func (d *dispatcher) wake(lines ...*line) {
 
 // queue has a line wait for its turn, if it has something to send and does not already.
 func (d *dispatcher) queue(l *line) {
-	l.overlaps = d.requester.chains() && (l.shard == nil || !l.shard.sender.refusing)
+	l.overlaps = d.requester.chains()
 	d.noteGap(l)
 	if l.queued && l.shard.sender.mayOvertake(l) {
 		l.shard.sender.oldestFirst.note(l)

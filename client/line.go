@@ -40,7 +40,7 @@ type call struct {
 	sent          api.Sent  // where its own is
 	repeat        bool      // it was taken while an earlier call with its id was unsettled
 	forgotten     bool      // its order is given up: see [Client.Forget], and doubt.go for an id that has expired
-	refusedByHost bool      // its latest attempt was, for overload. No other node would do better.
+	refusedByHost bool      // its latest attempt was turned away there. No other node would do better.
 	left          time.Time // when its latest attempt did
 	doubtSince    time.Time // when the first attempt with its id left that may be applied, by this call or another; or zero
 	own           ownAttempts
@@ -145,7 +145,7 @@ func (l *line) sendable() *call {
 		return nil
 	case k == l.head:
 		return k
-	case l.failures > 0: // what follows a failing head would only sit at the host
+	case l.failures > 0 && !l.mayRejoin(k): // what follows a failing head would only sit at the host
 		return nil
 	case l.stopAndWait.alone || k.lent != nil:
 		return nil
@@ -153,6 +153,12 @@ func (l *line) sendable() *call {
 		return nil
 	}
 	return k
+}
+
+// mayRejoin reports whether a call goes again in its predecessor's batch. A chain that a busy host has turned away
+// once is as likely to get through as its head alone.
+func (l *line) mayRejoin(k *call) bool {
+	return l.failures == 1 && k.prev.boarding && turnsAway(k.lastErr) && turnsAway(l.head.lastErr)
 }
 
 // launch marks a sendable call as in flight.

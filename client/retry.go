@@ -47,12 +47,13 @@ type retryState struct {
 type step uint8
 
 const (
-	spent      step = iota // the journal has spoken for its id, and so for every earlier attempt too
-	rejected               // it ends without a turn; see [backlog.reject]
-	resend                 // it goes again at once, as if it had not been tried
-	reconnect              // it goes again at once, on a connection of its own
-	backOff                // it goes again after a pause
-	backOffFar             // likewise, but the next attempt is unlikely to do better
+	spent       step = iota // the journal has spoken for its id, and so for every earlier attempt too
+	rejected                // it ends without a turn; see [backlog.reject]
+	resend                  // it goes again at once, as if it had not been tried
+	reconnect               // it goes again at once, on a connection of its own
+	followAgain             // it goes again as soon as its predecessor has
+	backOff                 // it goes again after a pause
+	backOffFar              // likewise, but the next attempt is unlikely to do better
 )
 
 // decision is a step, with what it means for the call's doubt and its line's room.
@@ -92,6 +93,8 @@ func (r *retryState) note(o *outcome, waitOut []Code) (d decision) {
 		d.step, d.stalls = resend, false
 	case errors.Is(o.err, errStale):
 		d.step = reconnect
+	case r.after != "" && api.HasCode(o.err, api.CodePredecessorMissing):
+		d.step = followAgain
 	case d.stuck:
 		d.step = backOffFar
 	case objects(o.err):
@@ -127,6 +130,13 @@ func (r *retryState) rewrap() bool {
 	r.rewrapped = !r.rewrapped
 	r.bare = !r.rewrapped
 	return r.rewrapped
+}
+
+// turnsAway reports whether an attempt has failed only because its host was busy, with it or with its predecessor.
+func turnsAway(err error) bool {
+	problem, _ := err.(*api.Error)
+	return problem != nil && !problem.ActorOnly &&
+		(problem.Code == api.CodeOverloaded || problem.Code == api.CodePredecessorMissing)
 }
 
 // sign is what an attempt says of its shard and its node.

@@ -31,7 +31,7 @@ func TestRetry(t *testing.T) {
 			o.uncertain = o.err != nil && uncertain(o.err)
 			state.settles = d.HasArg("asks")
 			next := state.note(&o, waitOut)
-			words := []string{[]string{"spent", "rejected", "resend", "reconnect", "back off", "back off far"}[next.step]}
+			words := []string{[]string{"spent", "rejected", "resend", "reconnect", "follow again", "back off", "back off far"}[next.step]}
 			for _, fact := range []struct {
 				holds bool
 				text  string

@@ -34,8 +34,8 @@ const (
 	// burst is how far sending may run ahead of an even pace. So a near host's is not paced at all.
 	burst = window.Target / 2
 
-	// refusalMemory is how long a host counts as refusing.
-	refusalMemory = 10 * time.Second
+	// caution is how long after a long wait the window grows more slowly; see [sender.cautious].
+	caution = time.Second
 
 	// slowTrips is how many round trips one actor's batch takes, at least, if the actor is slow.
 	slowTrips = 8
@@ -60,6 +60,7 @@ const (
 type sender struct {
 	window window.Window
 	share  share
+	jammed time.Time     // when an answer last told of a wait beyond the target
 	waited time.Duration // in the host's queue, by its latest answer
 	trip   time.Duration // the rest of a round trip, smoothed
 	plain  time.Duration // see [sender.plainTrip]
@@ -72,11 +73,6 @@ type sender struct {
 	gaps        []*line // see gap.go
 	hung        bool    // most of the latest batch of first attempts failed; see [sender.popLine]
 	slow        *line   // which had the latest batch to itself, and took long over it; see [sender.done]
-
-	// A chain that overlaps a refused one waits at the host in vain, holds the window, and then backs off too.
-	// So none does while the host refuses anything, or has lately.
-	refusing    bool
-	lastRefusal time.Time
 
 	advanced int // calls that backlogged chains have taken beyond their due, which later turns make up for
 
@@ -280,9 +276,7 @@ func (s *sender) turnedAway(l *line) bool {
 	if k == nil {
 		return true // it only has to leave the queue
 	}
-	last, _ := k.lastErr.(*api.Error)
-	return last != nil && (last.Code == api.CodeOverloaded || last.Code == api.CodePredecessorMissing) && !last.ActorOnly &&
-		l.shard.sender == s && !l.shard.breaker.open
+	return turnsAway(k.lastErr) && l.shard.sender == s && !l.shard.breaker.open
 }
 
 // takeRetries takes them in order, up to the first that does not fit.
@@ -386,10 +380,6 @@ func (s *sender) done(b *batch, f feedback, now time.Time) {
 		s.requests--
 		s.hung = 2*f.failed > len(b.calls)
 	}
-	if f.refused {
-		s.lastRefusal = now
-	}
-	s.refusing = now.Sub(s.lastRefusal) < refusalMemory
 	s.slow = nil
 	switch trip := max(now.Sub(b.left)-f.waited, 1); {
 	case !f.worked:
@@ -406,7 +396,17 @@ func (s *sender) done(b *batch, f feedback, now time.Time) {
 		return
 	}
 	s.waited = f.waited
-	s.window.Answered(len(b.calls), b.inFlight, f.waited, now)
+	s.window.Answered(len(b.calls), b.inFlight, s.cautious(f.waited, now), now)
+}
+
+// cautious returns the wait by which the window is to be sized. A host that stalls now and then answers some batches
+// at once, ahead of a long queue. Each would double the window, and the host would refuse what that lets through.
+func (s *sender) cautious(waited time.Duration, now time.Time) time.Duration {
+	if waited > window.Target {
+		s.jammed = now
+	}
+	left := max(caution-now.Sub(s.jammed), 0)
+	return max(waited, window.Target*left/caution)
 }
 
 // plainTrip returns how long a batch would have taken if no send in it had waited in vain for its predecessor, as one that

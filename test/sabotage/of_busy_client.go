@@ -10,7 +10,7 @@ var _ = guard([]safeguard{
 	{
 		name: "client: refused messages go ahead of newer ones",
 		file: "client/sender.go",
-		find: "return last != nil && (last.Code", put: "return !BROKEN && last != nil && (last.Code",
+		find: "return turnsAway(k.lastErr)", put: "return !BROKEN && turnsAway(k.lastErr)",
 		test: "TestRefusedMessagesGoAheadOfNewerOnes", unseen: clientManners,
 	},
 	{
