@@ -1,7 +1,10 @@
 package router
 
 import (
+	"os"
+	"runtime"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -23,6 +26,11 @@ const (
 type intake struct {
 	router *Router
 
+	gmu      sync.Mutex
+	gathered []single
+	running  bool
+	last     time.Time
+
 	mu    sync.Mutex
 	flows map[admission.Flow]singles // those with a task of single sends in the queue
 }
@@ -36,7 +44,9 @@ type singles struct {
 func (in *intake) admit(from ident.Node, arrivals []arrival, deadline time.Time) {
 	flow := admission.Flow{Class: admission.Client, Node: from, Caller: arrivals[0].send.Caller}
 	if len(arrivals) == 1 {
-		in.join(flow, arrivals[0], deadline)
+		if !in.gather(single{flow: flow, arrival: arrivals[0], deadline: deadline}) {
+			in.join(flow, arrivals[0], deadline, false)
+		}
 		return
 	}
 	refused := new(refusals)
@@ -50,7 +60,7 @@ func (in *intake) admit(from ident.Node, arrivals []arrival, deadline time.Time)
 	}
 }
 
-func (in *intake) join(flow admission.Flow, a arrival, deadline time.Time) {
+func (in *intake) join(flow admission.Flow, a arrival, deadline time.Time, more bool) {
 	now, due := time.Now(), make([]*sendTask, 0, 2)
 	in.mu.Lock()
 	f := in.flows[flow]
@@ -67,7 +77,7 @@ func (in *intake) join(flow admission.Flow, a arrival, deadline time.Time) {
 		t.Deadline = deadline
 	}
 	// Only the queue watches deadlines, and it may keep those ahead for MaxWait.
-	if f.queued+len(due) == 0 || t.Cost >= taskCost || t.Deadline.Sub(now) <= admission.MaxWait {
+	if f.queued+len(due) == 0 && !more || t.Cost >= taskCost || t.Deadline.Sub(now) <= admission.MaxWait {
 		due, f.next = append(due, t), nil
 	}
 	f.queued += len(due)
@@ -92,4 +102,62 @@ func (in *intake) left(flow admission.Flow) (next *sendTask) {
 		delete(in.flows, flow)
 	}
 	return nil
+}
+
+type single struct {
+	flow     admission.Flow
+	arrival  arrival
+	deadline time.Time
+	call     *call
+}
+
+var gatherUs, _ = strconv.Atoi(os.Getenv("GATHER"))
+
+func (in *intake) gather(s single) bool {
+	if gatherUs == 0 {
+		return false
+	}
+	in.gmu.Lock()
+	defer in.gmu.Unlock()
+	if !in.running {
+		now := time.Now()
+		quiet := now.Sub(in.last) > 100*time.Microsecond
+		if in.last = now; quiet {
+			return false
+		}
+		in.running = true
+		go in.drain()
+	}
+	in.gathered = append(in.gathered, s)
+	return true
+}
+
+func (in *intake) drain() {
+	var all []single
+	for {
+		if gatherUs == 1 {
+			runtime.Gosched()
+		} else {
+			time.Sleep(time.Duration(gatherUs) * time.Microsecond)
+		}
+		in.gmu.Lock()
+		all, in.gathered = in.gathered, all[:0]
+		if len(all) == 0 {
+			in.running, in.last = false, time.Now()
+			in.gmu.Unlock()
+			return
+		}
+		in.gmu.Unlock()
+		for _, s := range all {
+			if s.call != nil {
+				in.router.route(s.call)
+			}
+		}
+		for i, s := range all {
+			if s.call == nil {
+				in.join(s.flow, s.arrival, s.deadline, slices.ContainsFunc(all[i+1:], func(o single) bool { return o.flow == s.flow }))
+			}
+		}
+		clear(all)
+	}
 }

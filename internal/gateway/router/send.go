@@ -24,7 +24,9 @@ func (r *Router) Send(sends []*api.Send, deadline time.Time, done func(int, api.
 		}
 		s.Request = cmp.Or(s.Request, s.Attempt.Stamp(drawn+uint64(i)))
 		if slice := s.Actor().Slice(); !ready || !r.Host.Hosts(slice) {
-			r.route(request.call(i, s, slice))
+			if c := request.call(i, s, slice); len(sends) > 1 || !r.intake.gather(single{call: c}) {
+				r.route(c)
+			}
 		} else {
 			if local == nil {
 				local = make([]arrival, 0, len(sends)-i)
