@@ -37,11 +37,11 @@ func newService(s *app.Service, budget *callBudget) service {
 
 // service finds one by name. The calls of one that the program lacks fail, and so wait
 // for a program that has it.
-func (h *Host) service(name string) service {
-	if s, ok := h.services[name]; ok {
+func (c *commons) service(name string) service {
+	if s, ok := c.services[name]; ok {
 		return s
 	}
-	brief := &callBudget{Budget: h.Memory, line: make(chan struct{}, 1)} // they end at once
+	brief := &callBudget{Budget: c.Memory, line: make(chan struct{}, 1)} // they end at once
 	return service{slots: make(chan struct{}, 1), nextParked: make(chan struct{}, 1), memory: newCallMemory(brief)}
 }
 

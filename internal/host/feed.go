@@ -163,7 +163,7 @@ func (f *Feeds) Actors(ctx context.Context, q api.FeedCopyRead) (page api.FeedAc
 // from is the number that it begins at, or 0 for a copy.
 func (f *Feeds) makePage(ctx context.Context, slice ident.Slice, from uint64, fill func(*feedPage) error) (_ api.FeedRecords, bounds api.FeedBounds, err error) {
 	h := f.host
-	p := &feedPage{shard: h.shardOf(slice)}
+	p := &feedPage{host: h, shard: h.shardOf(slice)}
 	if p.shard == nil {
 		return api.FeedRecords{}, bounds, ErrNotHost
 	}
@@ -205,6 +205,7 @@ func (f *Feeds) makePage(ctx context.Context, slice ident.Slice, from uint64, fi
 // feedPage is records on their way to a reader.
 type feedPage struct {
 	*shard
+	host  *Host
 	calls *guard.Series // that show its states
 	text  []byte
 	count int
@@ -242,7 +243,7 @@ func (p *feedPage) load(ctx context.Context, a ident.Actor) (position ident.Posi
 		return 0, app.State{}, errNeedsOwnPage
 	}
 	p.claimed = true
-	state, err = readFrom(ctx, p.Host, a.Slice(), func(*journal.Session) (state app.State, size int, err error) {
+	state, err = readFrom(ctx, p.host, a.Slice(), func(*journal.Session) (state app.State, size int, err error) {
 		position, state, err = p.session.ReadApplied(a)
 		return state, p.views[a.Type].size(len(state.Data)), err
 	})

@@ -13,7 +13,7 @@ import (
 
 // sharedFirings is how many timers are divided among the actors that have some firing. By
 // [fairShare] they may come to six times that, which is still a fifth of the memory.
-func (h *Host) sharedFirings() int { return int(h.Memory.Limit() / jobOverhead / 32) }
+func (c *commons) sharedFirings() int { return int(c.Memory.Limit() / jobOverhead / 32) }
 
 // fairShare is how much one of several claimants may have under way: one, so that
 // none waits for another, and an equal part of a pool. What was taken while there

@@ -12,7 +12,7 @@ import (
 func TestBusiestFindsAHotActorInACrowdOnlyWhileAsked(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const crowd, hotTurns = 100_000, 2000
-		h, hot := new(Host), ident.Actor{Key: "hot"}
+		h, hot := &Host{commons: new(commons)}, ident.Actor{Key: "hot"}
 		h.heat.countOne(hot)
 		if tally := h.Busiest(); len(tally) > 0 {
 			t.Errorf("counted %v before anybody asked", tally)
@@ -37,7 +37,7 @@ func BenchmarkHeat(b *testing.B) {
 	for i := range actors {
 		actors[i] = ident.Actor{Type: "shipment", Key: strconv.Itoa(i)}
 	}
-	h := new(Host)
+	h := &Host{commons: new(commons)}
 	count := func(b *testing.B) {
 		for i := 0; b.Loop(); i++ {
 			h.heat.countOne(actors[i%len(actors)])

@@ -18,14 +18,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/fnv"
-	"runtime"
 	"slices"
 	"sort"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/time/rate"
 
 	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/base/api"
@@ -121,56 +118,7 @@ type Config struct {
 	ParkAfter time.Duration
 }
 
-// Host is all of a node's activations.
-type Host struct {
-	Config
-	// IndexChecker wants to hear of the replicas, and of their entries. Without that, queries wait for each new host's check.
-	IndexChecker *journal.IndexChecker
-
-	outdated      outdated
-	metrics       metrics
-	complaint     rate.Sometimes // keeps a failing handler from flooding the log
-	callComplaint rate.Sometimes // and a failing service
-	services      map[string]service
-
-	workspace    workspace
-	forecasts    map[*app.Handler]*forecast
-	views        map[string]*views       // by type
-	timerWindows map[string]*timerWindow // likewise
-	clients      admission.Accounts[api.Caller, client]
-	refusals     admission.Accounts[string, admission.LastRefusal] // by token
-	reads        *admission.Places                                 // see [journal.Config]
-
-	shards             atomic.Pointer[[]*shard] // by range; replaced whole, under mu
-	nFiring            atomic.Int64             // timers that have been taken from the disk
-	requests           atomic.Uint64            // for any shard, but for queries of indexes
-	routed             atomic.Uint64            // through this node, wherever to
-	unsavedTimersLimit int                      // over all shards
-	nAllowances        atomic.Int64             // actors that have timers firing
-	relay              *relay
-
-	nRetryingTurns, nRetryingCalls atomic.Int64 // actors; see [retries]
-	crashWindow                    crashWindow
-	workers                        workers
-	hung                           hung
-	slowActors                     slowActors
-	spared                         atomic.Int64 // the unsaved bytes that no caller answers for: see [Host.CommitDelay]
-	failures                       failureCache
-	dropouts                       dropouts
-	sweepPace                      sweepPace
-	heat                           heat
-	progress                       sync.Map // of *progress, by ident.Shard
-
-	mu     sync.Mutex
-	closed bool
-	edited chan struct{} // closed when shards is next replaced
-	leads  sync.WaitGroup
-	quit   context.Context
-	stop   context.CancelFunc
-}
-
-// New makes a host that has no shards yet.
-func New(c Config) *Host {
+func (c *Config) setDefaults() {
 	c.MemoryBudget = cmp.Or(c.MemoryBudget, 128<<20)
 	c.Workspace = cmp.Or(c.Workspace, 64<<20)
 	c.TurnTimeout = min(cmp.Or(c.TurnTimeout, 2*time.Second), app.LongestTimeout)
@@ -215,33 +163,35 @@ func New(c Config) *Host {
 	if c.Guard == nil {
 		c.Guard = guard.Open(guard.Config{Env: c.Env, Program: invoke.Program{Types: c.Types, Services: c.Services}})
 	}
-	h := &Host{
-		Config: c, services: map[string]service{},
-		workspace: newWorkspace(c.Workspace), forecasts: map[*app.Handler]*forecast{}, views: map[string]*views{},
-		reads:     admission.NewPlaces(cmp.Or(c.Reads, 32)),
-		complaint: rate.Sometimes{Interval: time.Second}, callComplaint: rate.Sometimes{Interval: time.Second},
-	}
-	h.timerWindows, h.unsavedTimersLimit = map[string]*timerWindow{}, unsavedTimersPerCore*runtime.GOMAXPROCS(0)
-	for _, typ := range c.Types {
-		h.timerWindows[typ.Name] = &timerWindow{memory: c.Memory}
-		h.views[typ.Name] = newViews(max(int(c.Workspace/workspacePerRun), 1))
-		for message, handler := range typ.Handlers {
-			h.forecasts[handler] = newForecast(max(int(c.Workspace/workspacePerRun), 1))
-			h.forecasts[handler].name = typ.Name + "/" + message
-			h.forecasts[handler].outcomes = c.Outcomes.Of(typ.Name, message)
-		}
-	}
-	forCalls := newCallBudget(c.Memory.Limit(), len(c.Services))
-	for name, s := range c.Services {
-		h.services[name] = newService(s, forCalls)
-	}
+}
+
+// Host is all of a node's activations.
+type Host struct {
+	*commons
+	// IndexChecker wants to hear of the replicas, and of their entries. Without that, queries wait for each new host's check.
+	IndexChecker *journal.IndexChecker
+
+	shards   atomic.Pointer[[]*shard] // by range; replaced whole, under mu
+	routed   atomic.Uint64            // through this node, wherever to
+	progress sync.Map                 // of *progress, by ident.Shard
+
+	mu     sync.Mutex
+	closed bool
+	edited chan struct{} // closed when shards is next replaced
+	leads  sync.WaitGroup
+	stop   context.CancelFunc
+}
+
+// New makes a host that has no shards yet.
+func New(c Config) *Host {
+	c.setDefaults()
+	quit, stop := context.WithCancel(context.Background())
+	h := &Host{commons: newCommons(quit, c), stop: stop, edited: make(chan struct{})}
 	h.IndexChecker = journal.NewIndexChecker(journal.IndexCheckerConfig{
 		DB: c.DB, Queue: c.Queue, Indexes: c.Types.Indexes(), Program: c.Guard.Executable(), Index: h.index,
 	})
-	h.quit, h.stop = context.WithCancel(context.Background())
-	h.workers.idle = make(chan task)
 	h.shards.Store(new([]*shard))
-	h.edited = make(chan struct{})
+	h.answerHere = h.Answer
 	h.metrics = newMetrics(h)
 	h.relay = newRelay(h.quit, c, h.metrics.delivered)
 	return h
@@ -301,7 +251,7 @@ func (h *Host) Lead(log journal.Log) {
 }
 
 func (h *Host) serve(session *journal.Session, term *guard.Term) {
-	sh := newShard(h, session)
+	sh := newShard(h.commons, session, h.progressOf(session.Shard()))
 	sh.term = term
 	var tasks sync.WaitGroup
 	tasks.Go(sh.scan.run)
@@ -329,6 +279,7 @@ func (h *Host) edit(change func([]*shard) []*shard) {
 	defer h.mu.Unlock()
 	shards := change(slices.Clone(*h.shards.Load()))
 	slices.SortFunc(shards, func(a, b *shard) int { return cmp.Compare(a.session.Range().Start, b.session.Range().Start) })
+	h.nShards.Store(int64(len(shards)))
 	h.shards.Store(&shards)
 	close(h.edited)
 	h.edited = make(chan struct{})

@@ -28,7 +28,7 @@ type idlers struct {
 // fitIdle keeps a shard's idle actors within its share of the host's budget. It needs the lock.
 func (sh *shard) fitIdle() {
 	share := sh.shardBudget() - sh.session.FeedBytes()
-	sh.idle.evictDownTo(share, cmp.Or(sh.Unpacked, maxUnpacked)/max(len(*sh.shards.Load()), 1))
+	sh.idle.evictDownTo(share, int(sh.shareOf(int64(cmp.Or(sh.Unpacked, maxUnpacked)))))
 	sh.session.FitPacked(share - sh.idle.bytes)
 }
 

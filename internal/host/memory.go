@@ -44,12 +44,12 @@ type client struct {
 }
 
 // noteUnsaved takes a nil client for that of mail and timers.
-func (h *Host) noteUnsaved(c *client, bytes int64) {
+func (all *commons) noteUnsaved(c *client, bytes int64) {
 	if c != nil {
 		all := c.unsaved.Add(bytes)
 		bytes = min(all, lightUnsaved) - min(all-bytes, lightUnsaved)
 	}
-	h.spared.Add(bytes)
+	all.spared.Add(bytes)
 }
 
 // AdmitRead claims memory for the goroutine of a client's read, or refuses it.
@@ -67,8 +67,8 @@ func (h *Host) AdmitRead(who api.Caller, watch bool) (admission.Claim, error) {
 	return claim, nil
 }
 
-func (h *Host) shed() error {
-	h.Queue.Refused(admission.ErrMemory)
+func (c *commons) shed() error {
+	c.Queue.Refused(admission.ErrMemory)
 	return admission.ErrMemory
 }
 
@@ -239,8 +239,8 @@ func keep(ctx context.Context, c admission.Claim) {
 
 // charge tells the queue of work on data of that size, since it knows only the size of a request.
 // It may wait, so the data must be claimed. That claim is what holds back more such work.
-func (h *Host) charge(ctx context.Context, class admission.Class, size int) {
+func (c *commons) charge(ctx context.Context, class admission.Class, size int) {
 	if size > covered {
-		h.Queue.Charge(h.Queue.Pay(ctx, class, admission.CostOf(size)))
+		c.Queue.Charge(c.Queue.Pay(ctx, class, admission.CostOf(size)))
 	}
 }

@@ -23,10 +23,10 @@ type outdatedActor struct {
 	at  time.Time
 }
 
-// errUnreadable is [Host.errOutdated] for what an actor has stored.
-func (h *Host) errUnreadable(a ident.Actor, why error) error {
-	h.outdated.byType.Store(a.Type, outdatedActor{a, limits.Cut(why.Error(), 1<<10), time.Now()})
-	return h.errOutdated(a, why)
+// errUnreadable is [commons.errOutdated] for what an actor has stored.
+func (c *commons) errUnreadable(a ident.Actor, why error) error {
+	c.outdated.byType.Store(a.Type, outdatedActor{a, limits.Cut(why.Error(), 1<<10), time.Now()})
+	return c.errOutdated(a, why)
 }
 
 // Outdated lists an actor of each type that is hosted here, and has lately been found unreadable.

@@ -88,7 +88,7 @@ func (r *stateRead) perform(w *worker) bool {
 func (r *stateRead) load() (position ident.Position, _ app.State, _ error) {
 	sh := r.shard
 	for {
-		state, err := readWithRoom(sh.quit, r.deadline, sh.Host, &r.work, func() (state app.State, size int, err error) {
+		state, err := readWithRoom(sh.quit, r.deadline, sh.commons, &r.work, func() (state app.State, size int, err error) {
 			position, state, err = sh.session.ReadApplied(r.actor)
 			return state, r.views.size(len(state.Data)), err
 		})
@@ -132,7 +132,7 @@ func (h *Host) view(c *invoke.Call, what string) (invoke.Return, error) {
 }
 
 // checkView passes on what a view has shown, or says to the reader why it cannot.
-func (h *Host) checkView(a ident.Actor, what string, shown invoke.Return, err error) (invoke.Return, error) {
+func (c *commons) checkView(a ident.Actor, what string, shown invoke.Return, err error) (invoke.Return, error) {
 	size := len(shown.Output.Reply)
 	for _, item := range shown.Items {
 		size += len(item)
@@ -144,10 +144,10 @@ func (h *Host) checkView(a ident.Actor, what string, shown invoke.Return, err er
 	switch {
 	case err == nil:
 		return shown, nil
-	case h.quit.Err() != nil:
+	case c.quit.Err() != nil:
 		return invoke.Return{}, ErrNotHost
 	case invoke.Is(err, invoke.NewerState):
-		return invoke.Return{}, h.errUnreadable(a, err)
+		return invoke.Return{}, c.errUnreadable(a, err)
 	case invoke.Is(err, invoke.Overran), invoke.Is(err, invoke.Held): // as sound code may be, if starved or after kills
 		code = api.CodeUnavailable
 	}
@@ -213,14 +213,14 @@ func readFrom[T any](ctx context.Context, h *Host, slice ident.Slice, read func(
 		deadline = time.Now().Add(api.DefaultTimeout)
 	}
 	var work admission.Claim
-	found, err = readWithRoom(ctx, deadline, h, &work, func() (T, int, error) { return read(sh.session) })
+	found, err = readWithRoom(ctx, deadline, h.commons, &work, func() (T, int, error) { return read(sh.session) })
 	keep(ctx, work)
 	return found, err
 }
 
 // readWithRoom has a claim count what a read finds. If there is no room for that, it drops it,
 // waits, and reads again. After an error the claim is empty.
-func readWithRoom[T any](ctx context.Context, deadline time.Time, h *Host, work *admission.Claim, read func() (found T, size int, err error)) (T, error) {
+func readWithRoom[T any](ctx context.Context, deadline time.Time, h *commons, work *admission.Claim, read func() (found T, size int, err error)) (T, error) {
 	var nothing T
 	for {
 		found, size, err := read()

@@ -52,7 +52,7 @@ func (s *scan) run() {
 
 func (s *scan) peers() journal.Peers {
 	if s.Peers == nil {
-		return s.Answer
+		return s.answerHere
 	}
 	return s.Peers
 }

@@ -21,7 +21,7 @@ const mailboxWeight = 8
 
 // shard is the activations under one journal session.
 type shard struct {
-	*Host
+	*commons
 	session  *journal.Session
 	term     *guard.Term
 	outbox   *outbox
@@ -47,9 +47,9 @@ type shard struct {
 	tab    admission.Tab // on Memory
 }
 
-func newShard(h *Host, session *journal.Session) *shard {
-	sh := &shard{Host: h, session: session, appends: h.progressOf(session.Shard()), actors: map[ident.Actor]*activation{}}
-	sh.ready, sh.tab = newRunQueue(), admission.Tab{Budget: h.Memory}
+func newShard(c *commons, session *journal.Session, appends *progress) *shard {
+	sh := &shard{commons: c, session: session, appends: appends, actors: map[ident.Actor]*activation{}}
+	sh.ready, sh.tab = newRunQueue(), admission.Tab{Budget: c.Memory}
 	sh.scan, sh.began = newScan(sh), time.Now()
 	sh.outbox, sh.timers = newOutbox(session), newTimers(sh, journal.Timers)
 	sh.calls = newCalls(sh)
@@ -198,9 +198,6 @@ func (sh *shard) answer(j *job, ack api.Ack, err error) {
 	memory.Settle()
 	j.tell(ack, err)
 }
-
-// shardBudget is each hosted shard's part of the MemoryBudget.
-func (h *Host) shardBudget() int64 { return h.MemoryBudget / int64(max(len(*h.shards.Load()), 1)) }
 
 // close sends away the jobs that have not had their turn. Those that have are
 // answered by the journal.

@@ -10,13 +10,13 @@ import (
 )
 
 // index is a [journal.Indexer]. It runs the program's functions, which may crash or hang as any of its code may.
-func (h *Host) index(ctx context.Context, a ident.Actor, position ident.Position, state app.State, only uint64) ([]app.IndexEntry, error) {
-	if typ := h.Types[a.Type]; typ == nil || len(typ.Indexes) == 0 || state.Version == 0 {
+func (c *commons) index(ctx context.Context, a ident.Actor, position ident.Position, state app.State, only uint64) ([]app.IndexEntry, error) {
+	if typ := c.Types[a.Type]; typ == nil || len(typ.Indexes) == 0 || state.Version == 0 {
 		return nil, nil
 	}
 	code := invoke.Code{Role: invoke.Indexer, Name: a.Type}
 	call := &invoke.Call{Code: code, Input: app.Input{Actor: a, State: state}, Index: only}
-	r, err := h.Guard.Await(ctx, call, h.TurnTimeout)
+	r, err := c.Guard.Await(ctx, call, c.TurnTimeout)
 	if ctx.Err() != nil {
 		return nil, journal.ErrEnded
 	}

@@ -48,7 +48,7 @@ func (w *timerWindow) leave() {
 func (sh *shard) awaitTimerRoom(typ string) {
 	w := sh.timerWindows[typ]
 	sh.Memory.Await(sh.session.Context(), func() bool {
-		share := max(sh.unsavedTimersLimit/max(len(*sh.shards.Load()), 1), batchJobs)
+		share := max(sh.shareOf(int64(sh.unsavedTimersLimit)), batchJobs)
 		return (w == nil || w.waiting.Load() < maxTimersWaiting) && sh.unsavedTimers.Load() < int64(share)
 	})
 }

@@ -126,11 +126,11 @@ func (t *timers) nowMs() int64 {
 }
 
 // timeOf is the time of a job's turn.
-func (h *Host) timeOf(j *job) time.Time {
+func (c *commons) timeOf(j *job) time.Time {
 	if j.timer != "" {
-		return h.TimerTime()
+		return c.TimerTime()
 	}
-	now, _ := h.Time()
+	now, _ := c.Time()
 	return now
 }
 

@@ -13,8 +13,8 @@ import (
 // makes an upgrade that has stopped halfway visible. The upgrade cannot end without
 // the shard getting another host, and every new host retries what is parked.
 
-func (h *Host) errOutdated(a ident.Actor, why error) error {
-	err := api.Errorf(api.CodeUnavailable, "%s is hosted by %s, whose program seems too old for it, or has changed its types: %v", a, h.Name, why)
+func (c *commons) errOutdated(a ident.Actor, why error) error {
+	err := api.Errorf(api.CodeUnavailable, "%s is hosted by %s, whose program seems too old for it, or has changed its types: %v", a, c.Name, why)
 	err.ActorOnly = true
 	return err
 }
