@@ -9,8 +9,8 @@ import (
 // maxTimersWaiting is twice the reads that may be under way, so that a device is kept busy.
 const maxTimersWaiting = 64
 
-// unsavedTimersPerCore is about what a node saves in 25 ms.
-const unsavedTimersPerCore = 256
+// unsavedTimersPerCore is about what a node saves in 5 ms.
+const unsavedTimersPerCore = 48
 
 // timerWindow keeps a burst of one type's timers on the disk while enough of them wait for a read, or for a place to run.
 //
@@ -48,7 +48,7 @@ func (w *timerWindow) leave() {
 func (sh *shard) awaitTimerRoom(typ string) {
 	w := sh.timerWindows[typ]
 	sh.Memory.Await(sh.session.Context(), func() bool {
-		share := max(sh.unsavedTimersLimit/max(len(*sh.shards.Load()), 1), batchJobs)
+		share := max(sh.unsavedTimersLimit/max(len(*sh.shards.Load()), 1), batchJobs/4)
 		return (w == nil || w.waiting.Load() < maxTimersWaiting) && sh.unsavedTimers.Load() < int64(share)
 	})
 }
