@@ -3,6 +3,7 @@ package admission
 import (
 	"container/heap"
 	"maps"
+	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
 )
@@ -27,6 +28,7 @@ type flow struct {
 	parsed, unparsed fifo
 	tasks, bytes     int
 	time, arrived    int
+	floodedUntil     time.Duration // see [scheduler.hopeless]
 }
 
 func (f *flow) empty() bool { return f.tasks == 0 }

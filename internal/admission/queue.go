@@ -98,7 +98,7 @@ func (q *Queue) add(t *Task) {
 	switch {
 	case q.closed:
 		refusal = ErrStopping
-	case q.scheduler.hopeless(t, time.Now()):
+	case q.scheduler.hopeless(t):
 		refusal = ErrProcessors
 	case t.Bytes > 0 && !q.memory.Take(t.Class, q.scheduler.bytes(t.Flow)/CallerShare, t.Bytes):
 		refusal = ErrMemory

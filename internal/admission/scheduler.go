@@ -17,6 +17,11 @@ const (
 	// MaxWait is how long a client's task may wait.
 	MaxWait = 500 * time.Millisecond
 
+	// longRound is the most that one round counts for in [scheduler.ran]. A longer one is a pause of the process.
+	longRound = 25 * time.Millisecond
+	// floodLasts is for how long a flow counts as flooded, once one of its requests has waited half of MaxWait.
+	floodLasts = time.Second
+
 	// promisedWeight is how many times the clients' share promised work gets, when both wait.
 	promisedWeight = 3
 
@@ -28,6 +33,7 @@ const (
 // scheduler is the queue's policy. Time is handed in, and tasks are handed out.
 type scheduler struct {
 	cores int
+	ran   time.Duration // a clock that stands still while the node has no processor
 
 	quantum float64 // what a round may let out
 	credit  float64 // what this one still may; its last task can overdraw it
@@ -68,17 +74,29 @@ func (s *scheduler) pass(t *Task) bool {
 // A quick refusal frees the caller's connection, or its place in a window, for its next request.
 // So it is only for large requests at their gateway. A flood of small ones is better held:
 // refusing them at once cost a third of the rate (journal/113).
-func (s *scheduler) hopeless(t *Task, now time.Time) bool {
+//
+// A forecast alone takes every pause and every burst for a flood. So it is believed only of a
+// flow that has just had a request wait that long, while the node was running (journal/501).
+func (s *scheduler) hopeless(t *Task) bool {
 	if !t.Unparsed || t.Cost <= smallCost {
 		return false
 	}
 	f := s.foreground[t.Class].flows[t.Flow]
-	return f != nil && f.unparsed.expectedWait(now) > MaxWait/2
+	return f != nil && s.ran < f.floodedUntil && f.unparsed.expectedWait(s.ran) > MaxWait/2
+}
+
+// noteFloods looks at how long each flow's oldest request has waited.
+func (s *scheduler) noteFloods() {
+	for _, f := range s.foreground[Client].waiting {
+		if f.unparsed.longestWait(s.ran) > MaxWait/2 {
+			f.floodedUntil = s.ran + floodLasts
+		}
+	}
 }
 
 // add has a task wait.
 func (s *scheduler) add(t *Task, now time.Time) {
-	t.queued = now
+	t.queued, t.queuedRan = now, s.ran
 	if s.waiting[t.Class]++; t.Class == Background {
 		s.background.push(t)
 		return
@@ -124,6 +142,8 @@ func (s *scheduler) endRound(r round) (refused []*Task) {
 		s.credit = s.quantum
 	}
 	s.limited, s.spare = false, smallCost
+	s.ran += min(r.elapsed, longRound)
+	s.noteFloods()
 
 	for class := range Background {
 		s.foreground[class].expire(

@@ -59,7 +59,7 @@ func (p *player) submit(d *datadriven.TestData) string {
 		t.Due = p.now.Add(argument(d, "due", 0, time.ParseDuration))
 		if p.pass(t) {
 			passed++
-		} else if p.hopeless(t, p.now) {
+		} else if p.hopeless(t) {
 			refused++
 		} else {
 			p.add(t, p.now)

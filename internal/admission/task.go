@@ -47,9 +47,10 @@ type Task struct {
 	// was refused. It must not block.
 	Start func(waited time.Duration, refusal *api.Error)
 
-	queued time.Time
-	place  int // in its list, on arrival
-	next   *Task
+	queued    time.Time
+	queuedRan time.Duration // the same, by [scheduler.ran]
+	place     int           // in its list, on arrival
+	next      *Task
 }
 
 // costlyBytes take about as long to parse, copy and store as the rest of a small send does.
@@ -100,11 +101,20 @@ func (f *fifo) pop() *Task {
 	return t
 }
 
-// expectedWait is how long a newcomer would wait, if the list goes on at the pace at which its head
-// has moved up. It is zero until the head has waited long enough to tell.
-func (f *fifo) expectedWait(now time.Time) time.Duration {
-	if f.head == nil || now.Sub(f.head.queued) < longWait {
+// longestWait is that of its head, by [scheduler.ran].
+func (f *fifo) longestWait(ran time.Duration) time.Duration {
+	if f.head == nil {
 		return 0
 	}
-	return now.Sub(f.head.queued) * time.Duration(f.length) / time.Duration(f.head.place)
+	return ran - f.head.queuedRan
+}
+
+// expectedWait is how long a newcomer would wait, if the list goes on at the pace at which its head
+// has moved up. It is zero until the head has waited long enough to tell.
+func (f *fifo) expectedWait(ran time.Duration) time.Duration {
+	waited := f.longestWait(ran)
+	if waited < longWait {
+		return 0
+	}
+	return waited * time.Duration(f.length) / time.Duration(f.head.place)
 }
