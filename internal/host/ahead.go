@@ -58,7 +58,7 @@ func (a *activation) runAhead(j *job, in *app.Input) *app.Step {
 	}
 	waits := l.shared && len(t.steps) > 1 && (len(t.steps) > others || l.at == len(l.actors)-1)
 	if waits {
-		l.alarm.Reset(tripTime)
+		l.lookAfter(tripTime)
 	}
 	l.clock = clockReading{}
 	l.mu.Unlock()
@@ -80,7 +80,7 @@ func (a *activation) runAhead(j *job, in *app.Input) *app.Step {
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		if l.shared {
-			l.alarm.Reset(batchTime)
+			l.lookAfter(batchTime)
 		}
 	}
 	return own

@@ -39,12 +39,13 @@ func (h *Host) Receive(d *Delivery, done func(Receipt, error)) {
 
 // HoldReads takes every place for a read of the disk, as a slow device would.
 func (h *Host) HoldReads() (release func()) {
-	for range cap(h.reads) {
-		h.reads <- struct{}{}
+	held := 0
+	for h.reads.TryTake() {
+		held++
 	}
 	return func() {
-		for range cap(h.reads) {
-			<-h.reads
+		for range held {
+			h.reads.Release()
 		}
 	}
 }

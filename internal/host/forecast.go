@@ -39,7 +39,7 @@ type forecast struct {
 	bytes  atomic.Int64
 	cost   atomic.Int64 // see [Host.CostOfHandler]
 	latest atomic.Int64 // the whole cost of the latest run
-	places chan struct{}
+	places *admission.Places
 	// encoders has as many places again, for the last part of the runs that have none.
 	encoders chan struct{}
 	// pacing has a place for each run that waits in the admission queue, about as many as one round can let out.
@@ -62,7 +62,7 @@ type forecast struct {
 func newForecast(places int) *forecast {
 	tried := make(chan struct{})
 	return &forecast{
-		places: make(chan struct{}, places), encoders: make(chan struct{}, places), passes: make(chan struct{}, runtime.GOMAXPROCS(0)), born: time.Now(),
+		places: admission.NewPlaces(places), encoders: make(chan struct{}, places), passes: make(chan struct{}, runtime.GOMAXPROCS(0)), born: time.Now(),
 		pacing: make(chan struct{}, 6*runtime.GOMAXPROCS(0)), tried: tried, markTried: sync.OnceFunc(func() { close(tried) }),
 		timerPacing: make(chan struct{}, 6*runtime.GOMAXPROCS(0)),
 	}
@@ -95,33 +95,29 @@ func (f *forecast) begin(timeout time.Duration) run {
 	if f.slow(now) {
 		return run{forecast: f, began: now}
 	}
-	select {
-	case f.places <- struct{}{}:
+	if f.places.TryTake() {
 		return run{forecast: f, placed: true, began: now}
-	default:
 	}
 	patience := time.NewTimer(maxPlaceWait)
 	defer patience.Stop()
-	placed := false
-	select {
-	case f.places <- struct{}{}:
-		if now = time.Since(f.born); f.slow(now) {
-			<-f.places // and so all who wait go on
-		} else {
-			placed = true
-		}
-	case <-patience.C:
-		patience.Reset(timeout)
-		select {
-		case <-f.tried:
-		case <-patience.C:
-			f.markTried() // as if the first had overrun
-		}
+	if f.places.Take(patience.C) {
 		now = time.Since(f.born)
-		f.latest.Store(int64(admission.CostOfRun(maxPlaceWait)))
-		f.slowUntil.Store(int64(now + timeout))
+		slow := f.slow(now)
+		if slow {
+			f.places.Release() // and so all who wait go on
+		}
+		return run{forecast: f, placed: !slow, began: now}
 	}
-	return run{forecast: f, placed: placed, began: now}
+	patience.Reset(timeout)
+	select {
+	case <-f.tried:
+	case <-patience.C:
+		f.markTried() // as if the first had overrun
+	}
+	now = time.Since(f.born)
+	f.latest.Store(int64(admission.CostOfRun(maxPlaceWait)))
+	f.slowUntil.Store(int64(now + timeout))
+	return run{forecast: f, began: now}
 }
 
 // slow is also true of a handler that is never quick, though it writes little. The queue lets out
@@ -235,7 +231,7 @@ func (f *forecast) noteCost(began, ended time.Duration) {
 func (r run) cancel() {
 	if r.placed {
 		r.forecast.markTried()
-		<-r.forecast.places
+		r.forecast.places.Release()
 	} else if r.hasPass {
 		<-r.forecast.passes
 	}

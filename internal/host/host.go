@@ -135,7 +135,7 @@ type Host struct {
 	timerWindows map[string]*timerWindow // likewise
 	clients      admission.Accounts[api.Caller, client]
 	refusals     admission.Accounts[string, admission.LastRefusal] // by token
-	reads        chan struct{}                                     // see [journal.Config]
+	reads        *admission.Places                                 // see [journal.Config]
 
 	shards             atomic.Pointer[[]*shard] // by range; replaced whole, under mu
 	nFiring            atomic.Int64             // timers that have been taken from the disk
@@ -214,7 +214,7 @@ func New(c Config) *Host {
 	h := &Host{
 		Config: c, services: map[string]service{},
 		workspace: newWorkspace(c.Workspace), forecasts: map[*app.Handler]*forecast{}, views: map[string]*views{},
-		reads:     make(chan struct{}, cmp.Or(c.Reads, 32)),
+		reads:     admission.NewPlaces(cmp.Or(c.Reads, 32)),
 		complaint: rate.Sometimes{Interval: time.Second}, callComplaint: rate.Sometimes{Interval: time.Second},
 	}
 	h.timerWindows, h.unsavedTimersLimit = map[string]*timerWindow{}, unsavedTimersPerCore*runtime.GOMAXPROCS(0)
@@ -373,11 +373,16 @@ const lightUnsaved = limits.EntryFull / 8
 //
 // But many such callers add up, and any may be the cause of mail and timers. Once
 // all that is enough to put a shard behind by itself, every caller has a part.
+//
+// A line for reads counts too, since the admission queue sees only idle processors then. It is to slow the senders,
+// and is never enough for a refusal.
 func (h *Host) CommitDelay(slice ident.Slice, who api.Caller) time.Duration {
+	reading, _ := h.reads.Delay()
+	reading = min(reading, admission.MaxWait/2)
 	if sh := h.shardOf(slice); sh != nil && (h.clients.Of(who).unsaved.Load() > lightUnsaved || h.spared.Load() > limits.EntryFull) {
-		return sh.session.CommitDelay()
+		return max(sh.session.CommitDelay(), reading)
 	}
-	return 0
+	return reading
 }
 
 // Hosting lists the shards whose actors this node runs.

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/host"
@@ -66,6 +67,58 @@ func TestNoActorWaitsForAnotherOfItsBatch(t *testing.T) {
 			})
 		})
 	}
+}
+
+// To its lane, a pause of the process is one turn that takes long and ends as the alarm goes off.
+func TestABatchThatMakesProgressIsNotSplit(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.Must(w.send("first", note{Line: "x"}).err)
+		var notes []keyed
+		for i := range 64 {
+			notes = append(notes, keyed{fmt.Sprint(i), note{Line: "x", Hang: 100 * time.Microsecond}})
+		}
+		notes[0].Hang = 2100 * time.Microsecond
+		answers := w.beginBatch(notes...)()
+		for _, a := range answers {
+			w.Must(a.err)
+		}
+		if split := w.node.Metric("keelhaul_host_batches_split_total"); split > 0 {
+			t.Errorf("it was split %v times", split)
+		}
+		if first, last := answers[0].took, answers[63].took; first >= last {
+			t.Errorf("the first turn was answered after %v, and the last after %v", first, last)
+		}
+	})
+}
+
+func TestALineForReadsSplitsNoBatchAndHoldsUpNoWarmActor(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.Must(w.send("warm", note{Line: "first"}).err)
+		var notes []keyed
+		for i := range 63 {
+			notes = append(notes, keyed{fmt.Sprint(i), note{Line: "x"}})
+		}
+		h := w.host.Load()
+		release := h.HoldReads()
+		answers := w.beginBatch(append(notes, keyed{"warm", note{Line: "second"}})...)
+		time.Sleep(200 * time.Millisecond)
+		if delay := h.CommitDelay(0, api.Caller{}); delay < 200*time.Millisecond {
+			t.Errorf("senders are told of a wait of %v", delay)
+		}
+		time.Sleep(time.Second)
+		if delay := h.CommitDelay(0, api.Caller{}); delay > admission.MaxWait {
+			t.Errorf("senders are refused, for a wait of %v", delay)
+		}
+		if split := w.node.Metric("keelhaul_host_batches_split_total"); split != 1 {
+			t.Errorf("it was split %v times", split)
+		}
+		release()
+		for i, a := range answers() {
+			if w.Must(a.err); i == 63 && a.took > 50*time.Millisecond {
+				t.Errorf("the warm actor waited for %v", a.took)
+			}
+		}
+	})
 }
 
 func TestThousandsOfSlowActorsHoldUpNoLaterBatch(t *testing.T) {

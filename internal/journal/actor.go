@@ -121,6 +121,9 @@ func (a *Actor) Position() ident.Position { return a.position }
 // State is as of the last turn.
 func (a *Actor) State() app.State { return a.state }
 
+// KnowsItsRows reports whether it can tell that an id is new without a read, as a rule.
+func (a *Actor) KnowsItsRows() bool { return a.names.all }
+
 // Bytes is the variable part of the memory that the Actor takes, once its turns are saved.
 func (a *Actor) Bytes() int {
 	return len(a.address) + cap(a.state.Data) + cap(a.names.hashes) + a.unsavedItems.bytes() + a.absent.bytes()

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/journal"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 )
@@ -14,8 +15,8 @@ func TestBugParkedReadsAreUnbounded(t *testing.T) {
 		s, _ := w.host(w.Nodes[0], week)
 		w.Must(<-w.append(w.activate(s, acme).PrepareAside(journal.Park(&pb.Stuck{Record: &pb.Record{From: box.String()}, Number: 1}))))
 		synctest.Wait()
-		s.Reads = make(chan struct{}, 1)
-		s.Reads <- struct{}{} // another read has the only place
+		s.Reads = admission.NewPlaces(1)
+		s.Reads.Take(nil) // another read has the only place
 		read := make(chan []*pb.Stuck, 1)
 		go func() {
 			page, _, _ := s.ParkedOf(acme, "", 10)
@@ -24,7 +25,7 @@ func TestBugParkedReadsAreUnbounded(t *testing.T) {
 		if synctest.Wait(); len(read) > 0 {
 			t.Error("the parked messages were read without a place")
 		}
-		<-s.Reads
+		s.Reads.Release()
 		if page := <-read; len(page) != 1 {
 			t.Errorf("%d were read", len(page))
 		}

@@ -46,6 +46,9 @@ func (s *Activator) Prefetch(actors []ident.Actor) {
 	}
 }
 
+// IsPacked reports whether an actor can be activated without a read.
+func (s *Activator) IsPacked(a ident.Actor) bool { return s.packed.has(ownerOf(a).address) }
+
 func (p *packedActors) has(address string) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -27,10 +27,8 @@ type Reader struct {
 
 // bounded runs a read of rows that may be large. It must wait for nothing but the disk.
 func (s *Reader) bounded(read func() error) error {
-	if s.Reads != nil {
-		s.Reads <- struct{}{}
-		defer func() { <-s.Reads }()
-	}
+	s.Reads.Take(nil)
+	defer s.Reads.Release()
 	return read()
 }
 

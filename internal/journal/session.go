@@ -45,7 +45,7 @@ type Config struct {
 	Fail func(error)
 	// Reads, unless nil, has a place for each read that may be under way on the node. A row
 	// is in memory before its size is known, so this is all that bounds those.
-	Reads chan struct{}
+	Reads *admission.Places
 	// Feeds are the types whose turns the shard is to feed from now on, beside those that it has recorded.
 	Feeds []string
 	// Indexes are all that the host's turns keep up. The fence voids any other.

@@ -44,6 +44,27 @@ var _ = guard([]safeguard{
 		unseen: clientManners,
 	},
 	{
+		name: "the admission queue takes no pause for a flood",
+		file: "internal/admission",
+		find: "min(r.elapsed, longRound)", put: "min(r.elapsed, map[bool]time.Duration{false: longRound, true: time.Hour}[BROKEN])",
+		test:   "TestScheduler",
+		unseen: clientManners,
+	},
+	{
+		name: "the admission queue takes no burst for a flood",
+		file: "internal/admission",
+		find: "s.ran < f.floodedUntil", put: "(BROKEN || s.ran < f.floodedUntil)",
+		test:   "TestScheduler",
+		unseen: clientManners,
+	},
+	{
+		name: "places: a waiter is passed only once",
+		file: "internal/admission",
+		find: "w.passed && p.TryTake()", put: "!BROKEN && w.passed && p.TryTake()",
+		test:   "TestOneThatRunsPassesTheLineOnlyOnce",
+		unseen: clientManners,
+	},
+	{
 		name: "the admission queue's bound on memory",
 		file: "internal/admission",
 		find: "case t.Bytes > 0 &&", put: "case !BROKEN && t.Bytes > 0 &&",

@@ -100,15 +100,29 @@ var _ = guard([]safeguard{
 	{
 		name: "a lane appends its turns before it frees their actors",
 		file: "internal/host",
-		find: "sh.metrics.handedOn.Inc()\n\tl.flush()", put: "sh.metrics.handedOn.Inc()\n\tif !BROKEN { l.flush() }",
+		find: "l.actors[l.at+1:]\n\tl.flush()", put: "l.actors[l.at+1:]\n\tif !BROKEN { l.flush() }",
 		test:   "TestTurnsKeepTheirOrderAcrossLanes",
 		unseen: "the journal rejects a turn that is out of its place",
 	},
 	{
 		name: "a slow turn hands its lane on",
 		file: "internal/host",
-		find: "!l.shared || l.at == len(l.actors)", put: "BROKEN || !l.shared || l.at == len(l.actors)",
+		find: "return l.shared && l.at < len(l.actors)", put: "return !BROKEN && l.shared && l.at < len(l.actors)",
 		test:   "TestNoActorWaitsForAnotherOfItsBatch",
+		unseen: "it costs only time",
+	},
+	{
+		name: "a lane that makes progress is not split",
+		file: "internal/host",
+		find: "w.begun >= leastProgress", put: "!BROKEN && w.begun >= leastProgress",
+		test:   "TestABatchThatMakesProgressIsNotSplit",
+		unseen: "it costs only time",
+	},
+	{
+		name: "a lane in the line for reads is not split",
+		file: "internal/host",
+		find: "case jammed:", put: "case jammed && !BROKEN:",
+		test:   "TestALineForReadsSplitsNoBatchAndHoldsUpNoWarmActor",
 		unseen: "it costs only time",
 	},
 	{
