@@ -153,6 +153,17 @@ func TestTurnsKeepTheirOrderAcrossLanes(t *testing.T) {
 			w.wantLines("quick", "first", "second")
 		})
 	})
+	t.Run("between two looks", func(t *testing.T) {
+		inWorld(t, func(t *testing.T, w *world) {
+			held := w.beginBatch(keyed{"early", note{Line: "x", Hang: 2200 * time.Microsecond}},
+				keyed{"quick", note{Line: "first"}}, keyed{"slow", note{Line: "x", Hang: 200 * time.Millisecond}})
+			time.Sleep(100 * time.Millisecond)
+			for _, a := range append(w.beginBatch(keyed{"quick", note{Line: "second"}})(), held()...) {
+				w.Must(a.err)
+			}
+			w.wantLines("quick", "first", "second")
+		})
+	})
 	t.Run("at random", handOnAtRandom)
 }
 
