@@ -31,7 +31,7 @@ type firing struct {
 	// begin is given what is due, and calls ended once its actor is done with that.
 	begin      func(timer journal.Firing, ended func())
 	retry      func(journal.Firing) // is told of a failure
-	pace       *scanPace
+	pace       *admission.Puller
 	catchingUp sync.WaitGroup
 	bulk       atomic.Int64 // what a job may be expected to hold beyond its overhead
 
@@ -49,18 +49,9 @@ type allowance struct {
 	passedMs int64         // the earliest that the scan has passed over since it last looked
 }
 
-// scanPace is how a scan waits for the node's processors.
-type scanPace struct {
-	firing  admission.Puller
-	passing admission.Slicer // where it fires nothing
-}
-
-func newScanPace(q *admission.Queue, flow string) *scanPace {
-	return &scanPace{admission.Puller{Queue: q, Kind: flow}, admission.Slicer{Queue: q}}
-}
-
 func newFiring(t *timers) *firing {
-	return &firing{timers: t, retry: t.fail, pace: newScanPace(t.Queue, "agenda "+string(t.agenda)), allowances: map[ident.Actor]*allowance{}}
+	pace := &admission.Puller{Queue: t.Queue, Kind: "agenda " + string(t.agenda)}
+	return &firing{timers: t, retry: t.fail, pace: pace, allowances: map[ident.Actor]*allowance{}}
 }
 
 // follow works through the agenda until the session ends.
@@ -80,11 +71,11 @@ func (f *firing) pull(p *admission.Puller) bool {
 
 // due takes a timer from the scan. It waits for the node, and never for an actor.
 // One that is passed over does not pay for a turn, or all that is due behind a backlog would wait for as many turns.
-func (f *firing) due(timer journal.Firing, pace *scanPace) {
+func (f *firing) due(timer journal.Firing, pace *admission.Puller) {
 	switch l, passed := f.join(timer); {
 	case passed:
-		pace.passing.Step()
-	case f.pull(&pace.firing):
+		pace.Skip(f.session.Context())
+	case f.pull(pace):
 		f.fire(l, timer)
 	default:
 		f.leave(l)

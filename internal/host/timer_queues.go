@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/journal"
 )
 
@@ -59,7 +60,8 @@ func (q *timerQueues) lateOf(timer journal.Firing) *lateTimers {
 	if late, ok := q.late.Load(typ); ok {
 		return late.(*lateTimers)
 	}
-	late, pace := &lateTimers{timers: newTimers(f.shard, journal.Timers)}, newScanPace(f.Queue, "late timers of "+typ)
+	late := &lateTimers{timers: newTimers(f.shard, journal.Timers)}
+	pace := &admission.Puller{Queue: f.Queue, Kind: "late timers of " + typ}
 	late.untilMs = 0
 	q.late.Store(typ, late)
 	f.catchingUp.Go(func() {
@@ -68,7 +70,7 @@ func (q *timerQueues) lateOf(timer journal.Firing) *lateTimers {
 				f.awaitTimerRoom(typ)
 				f.due(timer, pace)
 			} else {
-				pace.passing.Step()
+				pace.Skip(f.session.Context())
 			}
 		})
 	})
@@ -81,7 +83,7 @@ func (q *timerQueues) due(timer journal.Firing) {
 		f.due(timer, f.pace)
 	} else {
 		late.takeOn(timer)
-		f.pace.passing.Step()
+		f.pace.Skip(f.session.Context())
 	}
 }
 

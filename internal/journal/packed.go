@@ -22,18 +22,16 @@ const (
 	maxPacked = packedChunk / 8
 	// LeastPacked is the least room with which it is worth packing any.
 	LeastPacked = 2 * packedChunk
-	// packedIndexBytes is what an actor takes in the index.
-	packedIndexBytes = 40
 )
 
 // A record is
 //
-//	activation:8 follows:8 position:8 readAt:8 version:4 flags:1 (size:2 bytes) for the address, the state, the names and the timers
+//	activation:8 follows:8 position:8 readAt:8 version:4 searches:1 flags:1 (size:2 bytes) for the address, the state, the names and the timers
 //
 // and each of those timers is
 //
 //	due:8 size:2 name
-const packedFixed = 4*8 + 4 + 1
+const packedFixed = 4*8 + 4 + 1 + 1
 
 const (
 	packedParted = 1 << iota
@@ -41,19 +39,29 @@ const (
 	packedNamesGrown
 	packedHasState  // which may yet be empty
 	packedAllTimers // the record lists all that the actor has in the agenda
+	packedNoBars
 )
 
 // packedActors is a cache of records, in chunks that are dropped oldest first.
 type packedActors struct {
 	mu     sync.Mutex
 	seed   maphash.Seed
-	index  map[uint64]packedPlace // by a hash of the address. Of two that collide, the earlier is forgotten
-	peak   int                    // its greatest length, since a map never shrinks
+	index  packedIndex
 	chunks [][]byte
 	first  uint32 // the number of chunks[0]
 }
 
-type packedPlace struct{ chunk, offset uint32 }
+// hash is never zero.
+func (p *packedActors) hash(address string) uint64 { return maphash.String(p.seed, address) | 1<<63 }
+
+// place returns the slot of an actor's record, or of one with the same hash. It needs the lock.
+func (p *packedActors) place(address string) (s *packedSlot, ok bool) {
+	if len(p.chunks) == 0 {
+		return nil, false
+	}
+	s = p.index.slot(p.hash(address))
+	return s, s.at.chunk >= p.first
+}
 
 // Packable reports whether [Actor.Pack] may be called. One that has scanned a collection knows more than a record holds.
 func (a *Actor) Packable() bool { return a.unsavedItems.bytes() == 0 && a.Bytes() <= maxPacked }
@@ -63,8 +71,8 @@ func (a *Actor) Pack() {
 	p := &a.s.packed
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.index == nil {
-		p.index, p.seed = map[uint64]packedPlace{}, maphash.MakeSeed()
+	if len(p.chunks) == 0 {
+		p.seed, p.first = maphash.MakeSeed(), 1
 	}
 	var room [128]byte
 	timers, allTimers := a.appendTimers(room[:0])
@@ -73,8 +81,8 @@ func (a *Actor) Pack() {
 		p.chunks = append(p.chunks, make([]byte, 0, packedChunk))
 	}
 	last := len(p.chunks) - 1
-	p.index[maphash.String(p.seed, a.address)] = packedPlace{p.first + uint32(last), uint32(len(p.chunks[last]))}
-	p.chunks[last], p.peak = a.appendRecord(p.chunks[last], timers, allTimers), max(p.peak, len(p.index))
+	p.index.put(p.hash(a.address), packedPlace{p.first + uint32(last), uint32(len(p.chunks[last]))}, p.first)
+	p.chunks[last] = a.appendRecord(p.chunks[last], timers, allTimers)
 }
 
 // appendTimers adds the list of its [TimerOrder], if it has one. To find that again would take a seek in every level of the store.
@@ -107,9 +115,9 @@ func (a *Actor) appendRecord(b, timers []byte, allTimers bool) []byte {
 		}
 		return 0
 	}
-	b = append(binary.LittleEndian.AppendUint32(b, a.state.Version),
+	b = append(binary.LittleEndian.AppendUint32(b, a.state.Version), a.bars.searches,
 		flag(packedParted, a.parted)|flag(packedAllNames, a.names.all)|flag(packedNamesGrown, a.names.grown)|
-			flag(packedHasState, a.state.Data != nil)|flag(packedAllTimers, allTimers))
+			flag(packedHasState, a.state.Data != nil)|flag(packedAllTimers, allTimers)|flag(packedNoBars, a.bars.none))
 	return appendSized(appendSized(appendSized(appendSized(b, a.address), a.state.Data), a.names.hashes), timers)
 }
 
@@ -125,12 +133,13 @@ func cutSized(b []byte) (field, rest []byte) {
 // packedRecord is one as it lies in its chunk.
 type packedRecord struct{ fixed, address, state, names, timers []byte }
 
-func cutRecord(b []byte) (r packedRecord, rest []byte) {
-	r.fixed, rest = b[:packedFixed], b[packedFixed:]
-	for _, field := range [...]*[]byte{&r.address, &r.state, &r.names, &r.timers} {
-		*field, rest = cutSized(rest)
-	}
-	return r, rest
+func cutRecord(b []byte) (r packedRecord) {
+	r.fixed, b = b[:packedFixed], b[packedFixed:]
+	r.address, b = cutSized(b)
+	r.state, b = cutSized(b)
+	r.names, b = cutSized(b)
+	r.timers, _ = cutSized(b)
+	return r
 }
 
 // unpack takes an actor out of the cache, or returns nil.
@@ -138,16 +147,12 @@ func (s *Activator) unpack(o owner) *Actor {
 	p := &s.packed
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.index == nil {
-		return nil
-	}
-	hash := maphash.String(p.seed, o.address)
-	at, ok := p.index[hash]
+	slot, ok := p.place(o.address)
 	if !ok {
 		return nil
 	}
-	delete(p.index, hash)
-	r, _ := cutRecord(p.chunks[at.chunk-p.first][at.offset:])
+	r := cutRecord(p.chunks[slot.at.chunk-p.first][slot.at.offset:])
+	slot.at = packedPlace{}
 	if string(r.address) != o.address {
 		return nil
 	}
@@ -156,6 +161,7 @@ func (s *Activator) unpack(o owner) *Actor {
 		s: s, owner: o, activation: number(0), follows: number(1), position: ident.Position(number(2)), readAt: number(3),
 		state: app.State{Version: binary.LittleEndian.Uint32(r.fixed[4*8:])}, parted: flags&packedParted != 0,
 		names: names{hashes: append([]byte(nil), r.names...), all: flags&packedAllNames != 0, grown: flags&packedNamesGrown != 0},
+		bars:  bars{searches: r.fixed[packedFixed-2], none: flags&packedNoBars != 0},
 	}
 	if flags&packedHasState != 0 {
 		a.state.Data = bytes.Clone(r.state)
@@ -171,18 +177,10 @@ func (s *Activator) FitPacked(budget int64) {
 	p := &s.packed
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for len(p.chunks) > 0 && int64(len(p.chunks)*packedChunk+p.peak*packedIndexBytes) > budget {
-		for chunk, rest := p.chunks[0], p.chunks[0]; len(rest) > 0; {
-			at := packedPlace{p.first, uint32(len(chunk) - len(rest))}
-			var r packedRecord
-			r, rest = cutRecord(rest)
-			if hash := maphash.Bytes(p.seed, r.address); p.index[hash] == at { // or else it has been packed again since
-				delete(p.index, hash)
-			}
-		}
+	for len(p.chunks) > 0 && int64(len(p.chunks)*packedChunk+p.index.bytes()) > budget {
 		p.chunks[0], p.chunks, p.first = nil, p.chunks[1:], p.first+1
 	}
 	if len(p.chunks) == 0 {
-		p.index, p.peak, p.chunks = nil, 0, nil
+		p.index, p.chunks = packedIndex{}, nil
 	}
 }

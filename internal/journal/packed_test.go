@@ -18,6 +18,7 @@ func randomActor(s *Activator, r *rand.Rand, key int) *Actor {
 		state:  app.State{Version: r.Uint32(), Data: [][]byte{nil, {}, some(r.IntN(maxPacked / 2))}[r.IntN(3)]},
 		names:  names{hashes: [][]byte{nil, some(2 * maxNames)}[r.IntN(2)], all: r.IntN(2) == 0, grown: r.IntN(2) == 0},
 		parted: r.IntN(2) == 0, timerless: r.IntN(2) == 0,
+		bars: bars{searches: uint8(r.IntN(surveyBarsAfter + 1)), none: r.IntN(2) == 0},
 	}
 	if a.timerless {
 		for range r.IntN(4) {
@@ -54,7 +55,7 @@ func TestPackedActorComesBackOnceAndAsItWasLastPacked(t *testing.T) {
 		if found < 1000 || (forgotten == 0) != roomy {
 			t.Errorf("in %d bytes, %d were found and %d forgotten", budget, found, forgotten)
 		}
-		if s.FitPacked(0); s.packed.index != nil {
+		if s.FitPacked(0); s.packed.index.slots != nil {
 			t.Error("an empty cache keeps its index")
 		}
 	}

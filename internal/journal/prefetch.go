@@ -1,7 +1,6 @@
 package journal
 
 import (
-	"hash/maphash"
 	"sync/atomic"
 	"time"
 
@@ -11,27 +10,38 @@ import (
 // prefetcher is a store that can have its device read for many keys at once. [*disk.Store] is one.
 type prefetcher interface{ Prefetch(keys [][]byte) }
 
-// coldness tells whether heads come from the device or from memory. To prefetch one that is in memory doubles its cost.
+// coldness tells whether heads come from the device or from memory. To prefetch one that is in memory doubles its
+// cost, so that pays only if over a quarter are slow. A lower bar is also met by a node that is short of processors.
 //
-// It says cold once more than one read in slowWeight is slow. A prefetched batch still has one, which waits for the device.
-type coldness struct{ score atomic.Int32 }
+// Prefetched reads say nothing. So a verdict lasts for so many of them, and then the next reads are judged afresh.
+type coldness struct {
+	score atomic.Int32
+	left  atomic.Int32 // reads for which it is cold
+}
 
 const (
-	slowRead            = 60 * time.Microsecond
-	slowWeight, coldest = 32, 256
+	slowRead              = 60 * time.Microsecond
+	slowWeight, coldScore = 3, 32
+	coldReads             = 2048
 )
 
 // note may lose an update to another, which does no harm.
 func (c *coldness) note(took time.Duration) {
-	if score := c.score.Load(); took > slowRead {
-		c.score.Store(min(score+slowWeight, coldest))
-	} else if score > 0 {
+	switch score := c.score.Load(); {
+	case c.left.Load() > 0:
+		c.left.Add(-1)
+	case took > slowRead && score >= coldScore:
+		c.score.Store(0)
+		c.left.Store(coldReads)
+	case took > slowRead:
+		c.score.Store(score + slowWeight)
+	case score > 0:
 		c.score.Store(score - 1)
 	}
 }
 
 // Cold reports whether [Activator.Prefetch] is worth its cost just now.
-func (s *Activator) Cold() bool { return s.coldness.score.Load() > coldest/2 }
+func (s *Activator) Cold() bool { return s.coldness.left.Load() > 0 }
 
 // Prefetch begins to read the heads of actors that are about to be activated. It changes no answer.
 func (s *Activator) Prefetch(actors []ident.Actor) {
@@ -52,9 +62,6 @@ func (s *Activator) IsPacked(a ident.Actor) bool { return s.packed.has(ownerOf(a
 func (p *packedActors) has(address string) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.index == nil {
-		return false
-	}
-	_, ok := p.index[maphash.String(p.seed, address)]
+	_, ok := p.place(address)
 	return ok
 }

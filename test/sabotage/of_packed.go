@@ -4,7 +4,7 @@ var _ = guard([]safeguard{
 	{
 		name: "packed: an activation takes its actor out of the cache",
 		file: "internal/journal",
-		find: "at, ok := p.index[hash]", put: "at, ok := p.index[hash]\nif BROKEN && ok {\ndefer func() { p.index[hash] = at }()\n}",
+		find: "slot.at = packedPlace{}", put: "if !BROKEN { slot.at = packedPlace{} }",
 		test:   "TestPackedActorComesBackOnceAndAsItWasLastPacked",
 		unseen: "its hosts have room to pack each actor again",
 	},
