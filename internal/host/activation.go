@@ -1,7 +1,6 @@
 package host
 
 import (
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -54,17 +53,11 @@ type activation struct {
 	size        int32 // while idle
 
 	// mu guards the rest, so that a turn needs no lock that another actor's does. It is taken after shard.mu.
-	mu         sync.Mutex
-	nPostponed int32 // of waits and links, and one for what is kept
-	mailbox    mailbox
-	overdue    []uint64           // hashes of ids; see [activation.noteOverdue]
-	postponed  map[string][]*wait // by the id that they wait for
-	copies     map[string][]*wait // the same, by their jobs' own ids
-	links      map[string][]*link // by the id that was repeated
-	kept       *keptSends
-	last       *pendingWrite // the latest, unless that has ended
-	unsaved    int32         // pending writes
-	lost       bool          // one was not saved
+	mu      sync.Mutex
+	mailbox mailbox
+	overdue overdueIDs
+	order   orderBuffer
+	unsaved unsavedWrites
 
 	packable bool // while idle, and so guarded by shard.mu. Here it takes no room
 }
@@ -81,16 +74,16 @@ func (a *activation) review() {
 		a.phase = scheduled
 		sh.tab.Add(goroutineCost) // which it may need at any time
 		sh.ready.push(a)
-	case a.phase == idle || a.unsaved > 0:
+	case a.phase == idle || a.unsaved.count > 0:
 	case a.onlyVisited:
 		a.drop()
-	case a.nPostponed == 0:
+	case a.order.count == 0:
 		a.phase, a.overdue = idle, nil
 		if a.journal != nil {
 			a.journal.DropLookAhead()
 		}
 		sh.idle.add(a)
-	case a.journal != nil && a.journal.Bytes() > int(a.nPostponed)*jobOverhead:
+	case a.journal != nil && a.journal.Bytes() > int(a.order.count)*jobOverhead:
 		a.journal = nil // it may wait for minutes, and no budget counts it
 	}
 }
@@ -149,15 +142,7 @@ func (a *activation) leaveLane() {
 func (a *activation) drain() (jobs jobList) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	for id := range a.postponed {
-		a.recall(id)
-	}
-	for id, links := range a.links {
-		for _, l := range slices.Clone(links) {
-			a.dropLink(id, l)
-		}
-	}
-	a.dropKept(true)
+	a.order.drain(&a.mailbox)
 	jobs, a.mailbox = a.mailbox.jobList, mailbox{}
 	return jobs
 }
@@ -166,24 +151,19 @@ func (a *activation) drain() (jobs jobList) {
 func (a *activation) beginWrite(w *pendingWrite) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	w.before, a.last = a.last, w
-	if a.unsaved++; a.nPostponed > 0 {
-		a.recallCopies(w.id())
-		a.recall(w.id())
+	a.unsaved.begin(w)
+	if a.order.count > 0 {
+		a.order.recallCopies(w.id(), &a.mailbox)
+		a.order.recall(w.id(), &a.mailbox)
 		a.resumeKept(w.id())
 	}
 }
 
-// endWrite notes whether it was saved. Nothing is added to w.then afterwards. The caller holds the shard's lock.
+// endWrite notes whether it was saved. The caller holds the shard's lock.
 func (a *activation) endWrite(w *pendingWrite, err error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.unsaved--
-	*w = pendingWrite{then: w.then} // the next may point to it for a while
-	a.lost = a.lost || err != nil
-	if a.last == w {
-		a.last = nil
-	}
+	a.unsaved.end(w, err)
 	a.review()
 }
 
@@ -191,19 +171,14 @@ func (a *activation) endWrite(w *pendingWrite, err error) {
 func (a *activation) unsavedSend(id string) *api.Send {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	for w := a.last; w != nil && w.job != nil; w = w.before {
-		if w.id() == id {
-			return w.job.send
-		}
-	}
-	return nil
+	return a.unsaved.sendOf(id)
 }
 
 // whenSaved calls then once every turn so far is saved, or one is known not to be.
 // It is enough to watch the last, which the journal takes only after the others.
 func (a *activation) whenSaved(then func(error)) {
 	a.mu.Lock()
-	last, lost := a.last, a.lost
+	last, lost := a.unsaved.last, a.unsaved.lost
 	if last != nil {
 		last.then = append(last.then, then)
 	}

@@ -2,7 +2,6 @@ package host
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/admission"
@@ -38,15 +37,12 @@ func (a *activation) postpone(w *wait) error {
 		return w.keep()
 	} else if err := a.roomToWait(j); err != nil {
 		return err
-	} else if a.postponed == nil {
-		a.postponed, a.copies = map[string][]*wait{}, map[string][]*wait{}
 	}
-	a.postponed[w.id] = append(a.postponed[w.id], w)
-	a.copies[j.id] = append(a.copies[j.id], w)
-	a.nPostponed++
-	a.setAside(j, +1)
-	a.awaitPredecessor(w, time.Now(), shortWait)
-	a.breakCycle(w)
+	a.order.add(w)
+	w.await(time.Now(), shortWait)
+	if freed := a.order.breakCycle(w); freed != nil {
+		a.mailbox.push(freed)
+	}
 	return nil
 }
 
@@ -55,26 +51,27 @@ func (a *activation) roomToWait(j *job) error {
 	switch sh := a.shard; {
 	case sh.over.Load():
 		return ErrNotHost
-	case !sh.Memory.Fits(admission.Client, int(j.batch.client.postponed.Load())+int(a.nPostponed)*jobOverhead, 0):
+	case !sh.Memory.Fits(admission.Client, int(j.batch.client.postponed.Load())+int(a.order.count)*jobOverhead, 0):
 		return sh.shed()
 	}
 	return nil
 }
 
-// awaitPredecessor lets a postponed job wait so long, and then twice as long again and again
+// await lets a postponed job wait so long, and then twice as long again and again
 // until its deadline, unless its caller is being refused. The caller holds the lock.
 //
 // A job whose predecessor got 429 would otherwise wait out its time, and so would the answer
 // to its batch. Nobody can say which jobs those are, since most batches are refused unparsed.
-func (a *activation) awaitPredecessor(w *wait, since time.Time, length time.Duration) {
-	sh, j := a.shard, w.job
+func (w *wait) await(since time.Time, length time.Duration) {
+	j, a, sh := w.job, w.job.to, w.job.to.shard
 	whole := j.batch.Deadline.Sub(since)
 	length = min(length, whole)
 	w.expiry = time.AfterFunc(time.Until(since.Add(length/2)), func() {
 		var kept error
 		var backlogged bool
 		a.change(func() {
-			if backlogged = a.kept != nil && w.backlogged(); w.mayKeep(true) && a.stopWaiting(w) {
+			backlogged = a.order.kept != nil && w.backlogged()
+			if w.mayKeep(true) && a.order.stopWaiting(w) {
 				kept = w.keep()
 			}
 		})
@@ -82,13 +79,13 @@ func (a *activation) awaitPredecessor(w *wait, since time.Time, length time.Dura
 			sh.answer(j, api.Ack{}, kept)
 			return
 		} else if length == whole || backlogged || j.send.AfterRefusal || sh.refusals.Of(j.send.Caller.Token).Recent() {
-			a.giveUp(w, since.Add(length))
+			w.giveUp(since.Add(length))
 			return
 		}
 		a.mu.Lock()
 		defer a.mu.Unlock()
-		if slices.Contains(a.postponed[w.id], w) {
-			a.awaitPredecessor(w, since, 2*length)
+		if a.order.has(w) {
+			w.await(since, 2*length)
 		}
 	})
 }
@@ -97,8 +94,8 @@ func (a *activation) awaitPredecessor(w *wait, since time.Time, length time.Dura
 // predecessor is missing is to read the actor, and a host that was replaced would say
 // it of a message that its successor has applied. Most waits are over long before
 // this, and cost no round trip.
-func (a *activation) giveUp(w *wait, until time.Time) {
-	sh := a.shard
+func (w *wait) giveUp(until time.Time) {
+	a, sh := w.job.to, w.job.to.shard
 	ctx, cancel := context.WithDeadline(context.Background(), w.job.batch.Deadline)
 	defer cancel()
 	err := errUnconfirmed
@@ -107,9 +104,9 @@ func (a *activation) giveUp(w *wait, until time.Time) {
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if slices.Contains(a.postponed[w.id], w) {
+	if a.order.has(w) {
 		w.expiry = time.AfterFunc(time.Until(until), func() {
-			if a.expire(w) {
+			if w.expire() {
 				sh.answer(w.job, api.Ack{}, err)
 			}
 		})
@@ -126,75 +123,18 @@ func errPredecessor(id string) error {
 }
 
 // expire ends a wait, unless it is over.
-func (a *activation) expire(w *wait) (ended bool) {
+func (w *wait) expire() (ended bool) {
+	a := w.job.to
 	a.change(func() {
-		if ended = a.stopWaiting(w); ended {
+		if ended = a.order.stopWaiting(w); ended {
 			w.failed()
 		}
 	})
 	return ended
 }
 
-// The rest is for callers that hold the lock.
-
-// stopWaiting reports false if the wait was over already.
-func (a *activation) stopWaiting(w *wait) bool {
-	if !remove(a.postponed, w.id, w) {
-		return false
-	}
-	a.forget(w)
-	return true
-}
-
-// remove takes an item out of one of a map's lists, and reports whether it was there.
-func remove[T comparable](lists map[string][]T, key string, item T) bool {
-	list := lists[key]
-	i := slices.Index(list, item)
-	if i < 0 {
-		return false
-	}
-	if lists[key] = slices.Delete(list, i, i+1); len(list) == 1 {
-		delete(lists, key)
-	}
-	return true
-}
-
-// recall returns the jobs that wait for id to the mailbox.
-func (a *activation) recall(id string) {
-	waits := a.postponed[id]
-	delete(a.postponed, id)
-	for _, w := range waits {
-		a.forget(w)
-		a.mailbox.recall(w.job)
-	}
-}
-
-// recallCopies returns the jobs that have id themselves, and are repeats from now on.
-// They go first, to leave their links before anything that comes after id is screened.
-func (a *activation) recallCopies(id string) {
-	var jobs jobList
-	for _, w := range slices.Clone(a.copies[id]) {
-		a.stopWaiting(w)
-		jobs.push(w.job)
-	}
-	a.mailbox.recallFirst(jobs)
-}
-
-func (a *activation) forget(w *wait) {
-	remove(a.copies, w.job.id, w)
-	w.expiry.Stop()
-	a.setAside(w.job, -1)
-	a.endWait()
-}
-
-func (a *activation) endWait() {
-	if a.nPostponed--; a.nPostponed == 0 {
-		a.postponed, a.copies, a.links = nil, nil, nil
-	}
-}
-
 // setAside moves a job's cost from its actor to its caller's postponed jobs, or with -1 back.
-func (a *activation) setAside(j *job, sign int64) {
+func (j *job) setAside(sign int64) {
 	j.batch.client.postponed.Add(sign * int64(j.held.Bytes()))
 	j.count(-sign)
 }

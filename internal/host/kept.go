@@ -89,7 +89,7 @@ func (j *job) retriesAlone() bool { return !j.send.Caller.Batch && j.send.Attemp
 // itself counts only once that has lasted, since requests often overtake each other by a moment.
 func (w *wait) mayKeep(lasted bool) bool {
 	a := w.job.to
-	return (a.kept != nil && a.kept.knows(w.id) || lasted && len(a.copies[w.id]) > 0) && w.backlogged()
+	return (a.order.kept != nil && a.order.kept.knows(w.id) || lasted && len(a.order.copies[w.id]) > 0) && w.backlogged()
 }
 
 func (w *wait) backlogged() bool {
@@ -98,7 +98,7 @@ func (w *wait) backlogged() bool {
 
 // keep returns the answer for a wait's job.
 func (w *wait) keep() error {
-	if !w.noteOrder() || !w.job.to.kept.keepBody(w.job) {
+	if !w.noteOrder() || !w.job.to.order.kept.keepBody(w.job) {
 		return w.job.to.shard.shed()
 	}
 	return errKept
@@ -107,7 +107,7 @@ func (w *wait) keep() error {
 // failed notes that a wait's job gets 425, which says that it is not applied.
 func (w *wait) failed() {
 	if j := w.job; w.backlogged() && w.noteOrder() {
-		j.to.kept.dropBody(hashOfID(j.id))
+		j.to.order.kept.dropBody(hashOfID(j.id))
 	} else if j.retriesAlone() {
 		j.batch.client.kept.note()
 	}
@@ -118,42 +118,25 @@ func (w *wait) noteOrder() bool {
 	a := w.job.to
 	if a.shard.over.Load() {
 		return false
-	} else if a.kept == nil {
-		a.kept = newKeptSends(a.shard.Memory)
-		a.kept.expiry = time.AfterFunc(keepFor, func() { a.change(func() { a.dropKept(false) }) })
-		a.nPostponed++
+	} else if a.order.kept == nil {
+		kept := newKeptSends(a.shard.Memory)
+		kept.expiry = time.AfterFunc(keepFor, func() { a.change(func() { a.order.dropKept(false) }) })
+		a.order.beginKeeping(kept)
 	}
-	defer a.reviewKept()
-	return a.kept.noteOrder(w.job.batch.client, hashOfID(w.job.id), hashOfID(w.id))
+	defer a.order.reviewKept()
+	return a.order.kept.noteOrder(w.job.batch.client, hashOfID(w.job.id), hashOfID(w.id))
 }
 
 // resumeKept puts the message that was kept behind an id in the mailbox. Nobody waits for its answer.
 func (a *activation) resumeKept(id string) {
-	if a.kept == nil {
+	if a.order.kept == nil {
 		return
 	}
-	if next := a.kept.successorOf(hashOfID(id)); next.send != nil {
+	if next := a.order.kept.successorOf(hashOfID(id)); next.send != nil {
 		b := &Batch{Sends: []*api.Send{next.send}, Deadline: time.Now().Add(api.DefaultTimeout), Answer: func(int, api.Ack, error) {}, client: next.client}
 		j := b.job(0)
 		a.takeOn(j, &next.client.working)
 		a.mailbox.push(j)
 	}
-	a.reviewKept()
-}
-
-// dropKept forgets them all, or those that have not been retried since the last call.
-func (a *activation) dropKept(all bool) {
-	if a.kept != nil {
-		a.kept.age(all)
-		a.kept.expiry.Reset(keepFor)
-		a.reviewKept()
-	}
-}
-
-func (a *activation) reviewKept() {
-	if len(a.kept.orders) == 0 {
-		a.kept.close()
-		a.kept = nil
-		a.endWait()
-	}
+	a.order.reviewKept()
 }

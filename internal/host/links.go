@@ -88,11 +88,10 @@ func (a *activation) mayHoldBack(p api.Predecessor) bool {
 
 // predecessor is [journal.Actor.Receipt] for an id that is likely to be the last turn's, as in a busy actor's chain.
 func (a *activation) predecessor(id string) (*pb.Receipt, error) {
-	var receipt *pb.Receipt
-	if a.mu.Lock(); a.last != nil && a.last.id() == id {
-		receipt = a.last.receipt
-	}
-	if a.mu.Unlock(); receipt != nil {
+	a.mu.Lock()
+	receipt := a.unsaved.lastReceipt(id)
+	a.mu.Unlock()
+	if receipt != nil {
 		return receipt, nil
 	}
 	return a.journal.Receipt(id)
@@ -102,7 +101,7 @@ func (a *activation) predecessor(id string) (*pb.Receipt, error) {
 func (a *activation) followLinks(ids []string, id, self string) []string {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	for _, l := range a.links[id] {
+	for _, l := range a.order.links[id] {
 		for _, missing := range l.missing {
 			if missing != self && len(ids) <= api.MaxAfter && !slices.Contains(ids, missing) {
 				ids = append(ids, missing)
@@ -135,68 +134,21 @@ func (a *activation) leaveLink(j *job) error {
 	sh, id := a.shard, j.id
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	same := slices.IndexFunc(a.links[id], func(l *link) bool { return slices.Equal(l.missing, missing) })
-	if same >= 0 && !a.links[id][same].until.Before(j.batch.Deadline) {
+	links := a.order.links[id]
+	same := slices.IndexFunc(links, func(l *link) bool { return slices.Equal(l.missing, missing) })
+	if same >= 0 && !links[same].until.Before(j.batch.Deadline) {
 		return nil
 	} else if err := a.roomToWait(j); err != nil {
 		return err
 	} else if same >= 0 {
-		a.dropLink(id, a.links[id][same])
-	} else if len(a.links[id]) >= api.MaxAfter {
+		a.order.dropLink(id, links[same])
+	} else if len(links) >= api.MaxAfter {
 		return sh.shed()
-	}
-	if a.links == nil {
-		a.links = map[string][]*link{}
 	}
 	l := &link{missing: missing, until: j.batch.Deadline, client: j.batch.client, held: sh.Memory.Claim(&j.batch.client.working)}
 	l.held.Set(bytes)
 	l.client.postponed.Add(int64(bytes))
-	l.expiry = time.AfterFunc(time.Until(l.until), func() { a.change(func() { a.dropLink(id, l) }) })
-	a.links[id] = append(a.links[id], l)
-	a.nPostponed++ // which keeps the activation
+	l.expiry = time.AfterFunc(time.Until(l.until), func() { a.change(func() { a.order.dropLink(id, l) }) })
+	a.order.addLink(id, l)
 	return nil
-}
-
-// The rest is for callers that hold the lock.
-
-func (a *activation) dropLink(id string, l *link) {
-	if !remove(a.links, id, l) {
-		return
-	}
-	l.expiry.Stop()
-	l.client.postponed.Add(-int64(l.held.Bytes()))
-	l.held.Release()
-	a.endWait()
-}
-
-// breakCycle frees a job that a link has made to wait for its own successor, now that w closes the
-// circle. In the chain A, B, C, A, the repeat's link is to C, but B comes after the first copy.
-func (a *activation) breakCycle(w *wait) {
-	if len(a.links) == 0 {
-		return
-	}
-	seen := map[string]bool{}
-	var search func(at, linked *wait) *wait
-	search = func(at, linked *wait) *wait {
-		if at.linked {
-			linked = at
-		}
-		if at.job.id == w.id {
-			return linked
-		} else if seen[at.job.id] {
-			return nil
-		}
-		seen[at.job.id] = true
-		for _, next := range a.postponed[at.job.id] {
-			if found := search(next, linked); found != nil {
-				return found
-			}
-		}
-		return nil
-	}
-	if found := search(w, nil); found != nil {
-		a.stopWaiting(found)
-		found.job.linked = found.job.linked[1:]
-		a.mailbox.push(found.job)
-	}
 }

@@ -42,7 +42,7 @@ func (a *activation) dropOut(j *job) {
 	a.shard.dropouts.note(a.actor, j.id)
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.recall(j.id)
+	a.order.recall(j.id, &a.mailbox)
 }
 
 const (

@@ -14,28 +14,29 @@ const maxOverdue = 256
 
 var overdueSeed = maphash.MakeSeed()
 
-// noteOverdue is for a client's job whose time had run out when its turn came.
-func (a *activation) noteOverdue(j *job) {
+// overdueIDs has hashes of an actor's, the oldest first. The activation's lock guards it.
+type overdueIDs []uint64
+
+// note is for a client's job whose time had run out when its turn came.
+func (o *overdueIDs) note(j *job) {
 	hash := maphash.String(overdueSeed, j.id)
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if slices.Contains(a.overdue, hash) {
+	if slices.Contains(*o, hash) {
 		return
-	} else if len(a.overdue) == maxOverdue {
-		a.overdue = slices.Delete(a.overdue, 0, 1)
+	} else if len(*o) == maxOverdue {
+		*o = slices.Delete(*o, 0, 1)
 	}
-	a.overdue = append(a.overdue, hash)
+	*o = append(*o, hash)
 }
 
 // claimFront reports whether a job may go first, which uses its place up. One that comes after
-// others may not: it could pass a repeat that has yet to leave its [link]. The caller holds the lock.
-func (a *activation) claimFront(j *job) bool {
-	if len(a.overdue) == 0 || j.kind != sendJob || len(j.after) > 0 {
+// others may not: it could pass a repeat that has yet to leave its [link].
+func (o *overdueIDs) claimFront(j *job) bool {
+	if len(*o) == 0 || j.kind != sendJob || len(j.after) > 0 {
 		return false
 	}
-	i := slices.Index(a.overdue, maphash.String(overdueSeed, j.id))
+	i := slices.Index(*o, maphash.String(overdueSeed, j.id))
 	if i >= 0 {
-		a.overdue = slices.Delete(a.overdue, i, i+1)
+		*o = slices.Delete(*o, i, i+1)
 	}
 	return i >= 0
 }

@@ -37,7 +37,8 @@ func (q *runQueue) take(actors []*activation) (_ []*activation, jobs int, open b
 			q.last = nil
 		}
 		a.mu.Lock()
-		a.quota, open = int16(max(min(a.mailbox.length+len(a.copies), batchJobs-jobs), 1)), open || len(a.copies) > 0
+		postponed := len(a.order.copies)
+		a.quota, open = int16(max(min(a.mailbox.length+postponed, batchJobs-jobs), 1)), open || postponed > 0
 		a.mu.Unlock()
 		actors, jobs = append(actors, a), jobs+int(a.quota)
 	}

@@ -15,7 +15,9 @@ import (
 // each source leaves a row with its turn, and here that row is looked for.
 func (a *activation) screen(w *worker, j *job, now clockReading) (owed bool, err error) {
 	if j.kind == sendJob && now.local.After(j.batch.Deadline) {
-		a.noteOverdue(j)
+		a.mu.Lock()
+		a.overdue.note(j)
+		a.mu.Unlock()
 		return false, errTooLate // its client has gone, or is about to retry
 	}
 	if err := a.load(); err != nil {

@@ -164,7 +164,7 @@ func (sh *shard) admit(actor ident.Actor, class admission.Class, jobs jobList) e
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.claimFront(jobs.first) {
+	if a.overdue.claimFront(jobs.first) {
 		a.mailbox.cutIn(jobs)
 	} else {
 		a.mailbox.add(jobs)

@@ -11,7 +11,7 @@ var _ = guard([]safeguard{
 	{
 		name: "kept: a message that got 425 is not",
 		file: "internal/host",
-		find: "j.to.kept.dropBody(hashOfID(j.id))", put: "if j.to.kept.dropBody(hashOfID(j.id)); BROKEN { j.to.kept.keepBody(j) }",
+		find: "j.to.order.kept.dropBody(hashOfID(j.id))", put: "if j.to.order.kept.dropBody(hashOfID(j.id)); BROKEN { j.to.order.kept.keepBody(j) }",
 		test:   "TestKeptMessagesFollowTheirPredecessorsOnce",
 		unseen: "its chains are seldom so far behind",
 	},

@@ -128,7 +128,7 @@ var _ = guard([]safeguard{
 	{
 		name: "duplicate's answer after the commit",
 		file: "internal/host",
-		find: "last, lost := a.last, a.lost", put: "last, lost := a.last, a.lost; if BROKEN { last = nil }",
+		find: "last, lost := a.unsaved.last, a.unsaved.lost", put: "last, lost := a.unsaved.last, a.unsaved.lost; if BROKEN { last = nil }",
 		test: "TestNothingOfAnUnsavedTurnIsShown", seed: 1,
 	},
 	{
