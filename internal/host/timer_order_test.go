@@ -51,6 +51,36 @@ func TestTimerWaitsForEarlierOnesThatAreNotYetSaved(t *testing.T) {
 	}
 }
 
+func TestTimerOfAnActorWithHundredsHeedsUnsavedChanges(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		for i := range 300 {
+			w.Must((<-w.setTimer(fmt.Sprint("far", i), time.Hour, note{})).err)
+		}
+		w.Must((<-w.setTimer("last", 400*time.Millisecond, note{})).err)
+		w.Must((<-w.setTimer("moved", 380*time.Millisecond, note{})).err)
+		for _, n := range w.Nodes {
+			n.DelaySyncs(600 * time.Millisecond)
+		}
+		w.setTimer("early", 200*time.Millisecond, note{})
+		w.setTimer("late", 2*time.Second, note{})
+		w.begin("a", "move", "", note{Errand: &errand{Timer: "moved", Within: time.Second}})
+		time.Sleep(500 * time.Millisecond)
+		for _, n := range w.Nodes {
+			n.DelaySyncs(0)
+		}
+		time.Sleep(5 * time.Second)
+		history, err := w.host.Load().History(t.Context(), ident.Actor{Type: "diary", Key: "a"}, 306, 10)
+		w.Must(err)
+		var fired []string
+		for _, turn := range history.Turns {
+			fired = append(fired, turn.Timer)
+		}
+		if want := []string{"early", "last", "moved", "late"}; !slices.Equal(fired, want) {
+			t.Errorf("fired %q, want %q", fired, want)
+		}
+	})
+}
+
 func TestTimerWaitsForAnEarlierOneThatHasNoRoom(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		w.Must((<-w.setTimer("large", time.Second, note{Line: strings.Repeat("x", 100), Repeat: 1000})).err)

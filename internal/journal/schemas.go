@@ -2,6 +2,7 @@ package journal
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -39,36 +40,40 @@ type schema struct {
 
 // schemas only grows: the values of unsaved turns have no other place to find theirs. A program has few.
 type schemas struct {
-	slices         ident.Range // the shard's
-	mu             sync.RWMutex
-	byBytes, byRef map[string]*schema
+	slices ident.Range // the shard's
+	adding sync.Mutex
+	known  atomic.Pointer[schemaSet] // replaced whole, since every turn reads it
+}
+
+type schemaSet struct{ byBytes, byRef map[string]*schema }
+
+func (all *schemas) current() schemaSet {
+	if set := all.known.Load(); set != nil {
+		return *set
+	}
+	return schemaSet{}
 }
 
 func (all *schemas) intern(whole []byte) *schema {
-	all.mu.RLock()
-	known := all.byBytes[string(whole)]
-	all.mu.RUnlock()
-	if known != nil {
+	if known := all.current().byBytes[string(whole)]; known != nil {
 		return known
 	}
-	all.mu.Lock()
-	defer all.mu.Unlock()
-	if all.byBytes == nil {
-		all.byBytes, all.byRef = map[string]*schema{}, map[string]*schema{}
+	all.adding.Lock()
+	defer all.adding.Unlock()
+	old := all.current()
+	if known := old.byBytes[string(whole)]; known != nil {
+		return known
 	}
-	if known = all.byBytes[string(whole)]; known == nil {
-		width := int(all.slices.End - all.slices.Start)
-		known = &schema{ref: SchemaRef(whole), bytes: bytes.Clone(whole), saved: make([]atomic.Uint64, width/64+1)}
-		all.byBytes[string(whole)], all.byRef[string(known.ref)] = known, known
-	}
+	width := int(all.slices.End - all.slices.Start)
+	known := &schema{ref: SchemaRef(whole), bytes: bytes.Clone(whole), saved: make([]atomic.Uint64, width/64+1)}
+	next := &schemaSet{map[string]*schema{string(whole): known}, map[string]*schema{string(known.ref): known}}
+	maps.Copy(next.byBytes, old.byBytes)
+	maps.Copy(next.byRef, old.byRef)
+	all.known.Store(next)
 	return known
 }
 
-func (all *schemas) find(ref []byte) *schema {
-	all.mu.RLock()
-	defer all.mu.RUnlock()
-	return all.byRef[string(ref)]
-}
+func (all *schemas) find(ref []byte) *schema { return all.current().byRef[string(ref)] }
 
 // SchemaRef is what stands for a schema in a row. It is part of the disk format.
 func SchemaRef(schema []byte) []byte { return refOf(schema) }

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
@@ -174,6 +176,26 @@ func (o *TimerOrder) unsaved() []string {
 	return slices.Compact(names)
 }
 
+// unsavedBefore is [TimerOrder.unsaved] less those that have only been deleted, or set for that time or later.
+// A busy actor has hundreds of those, and each of its timers would read them all.
+func (o *TimerOrder) unsavedBefore(dueMs int64) []string {
+	names := o.a.unsaved.namesWhere(func(r unsavedRow) bool {
+		return r.kind == kindTimer && !r.deleted && dueOfRow(r.value) < dueMs
+	})
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// dueOfRow reads only the due time of a [pb.Timer], which comes first unless it is zero.
+func dueOfRow(value []byte) int64 {
+	const dueField = 1 // in journal.proto
+	if field, _, n := protowire.ConsumeTag(value); field == dueField {
+		dueMs, _ := protowire.ConsumeVarint(value[n:])
+		return int64(dueMs)
+	}
+	return 0
+}
+
 // Before lists in order the first few timers that are due before a time, and that either were set by a position or keep
 // their place. It leaves out the parked, the sequels of calls, and those that skip names. It need not ask skip about one twice.
 func (o *TimerOrder) Before(dueMs int64, setBy ident.Position, skip func(Firing) bool) ([]Firing, error) {
@@ -244,7 +266,7 @@ func (s *timerSearch) among(all []dueName) ([]Firing, error) {
 
 // inAgenda reports whether so many of the agenda's rows were enough.
 func (s *timerSearch) inAgenda(budget int) (whole bool) {
-	a, unsaved := s.a, s.unsaved()
+	a, unsaved := s.a, s.unsavedBefore(s.dueMs)
 	self, _ := ident.ParseActor(a.address)
 	rest := disk.Span{Start: Timers.from(a.slice, s.fromMs).Start, End: Timers.from(a.slice, s.dueMs).Start}
 	err := walk(a.s.DB, rest, func(it *disk.Iterator) error {

@@ -151,11 +151,15 @@ func (u *rowQueue) all(yield func(unsavedRow) bool) {
 }
 
 // names lists the rows of a kind that have been put or deleted, some perhaps twice.
-func (u *unsavedRows) names(k kind) (names []string) {
+func (u *unsavedRows) names(k kind) []string {
+	return u.namesWhere(func(r unsavedRow) bool { return r.kind == k })
+}
+
+func (u *unsavedRows) namesWhere(match func(unsavedRow) bool) (names []string) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	for r := range u.all {
-		if r.kind == k {
+		if match(r) {
 			names = append(names, string(r.name))
 		}
 	}

@@ -112,6 +112,13 @@ var _ = guard([]safeguard{
 		unseen: "it costs only time",
 	},
 	{
+		name: "an actor with many timers heeds those that are unsaved",
+		file: "internal/journal",
+		find: "dueOfRow(r.value) < dueMs", put: "!BROKEN && dueOfRow(r.value) < dueMs",
+		pkg: "internal/host", test: "TestTimerOfAnActorWithHundredsHeedsUnsavedChanges",
+		unseen: "its actors have few timers",
+	},
+	{
 		name: "a lane that makes progress is not split",
 		file: "internal/host",
 		find: "w.begun >= leastProgress", put: "!BROKEN && w.begun >= leastProgress",
