@@ -51,15 +51,14 @@ type activation struct {
 	nextReady   *activation
 	nextIdle    *activation
 	size        int32 // while idle
+	packable    bool  // likewise
 
 	// mu guards the rest, so that a turn needs no lock that another actor's does. It is taken after shard.mu.
 	mu      sync.Mutex
 	mailbox mailbox
-	overdue overdueIDs
+	overdue *overdueIDs
 	order   orderBuffer
 	unsaved unsavedWrites
-
-	packable bool // while idle, and so guarded by shard.mu. Here it takes no room
 }
 
 // review queues the activation if it has work, or lets it rest if it has

@@ -14,24 +14,27 @@ const maxOverdue = 256
 
 var overdueSeed = maphash.MakeSeed()
 
-// overdueIDs has hashes of an actor's, the oldest first. The activation's lock guards it.
+// overdueIDs has hashes of an actor's, the oldest first. Nil has none. The activation's lock guards it.
 type overdueIDs []uint64
 
-// note is for a client's job whose time had run out when its turn came.
-func (o *overdueIDs) note(j *job) {
+// with adds a client's job whose time had run out when its turn came.
+func (o *overdueIDs) with(j *job) *overdueIDs {
 	hash := maphash.String(overdueSeed, j.id)
-	if slices.Contains(*o, hash) {
-		return
+	if o == nil {
+		return &overdueIDs{hash}
+	} else if slices.Contains(*o, hash) {
+		return o
 	} else if len(*o) == maxOverdue {
 		*o = slices.Delete(*o, 0, 1)
 	}
 	*o = append(*o, hash)
+	return o
 }
 
 // claimFront reports whether a job may go first, which uses its place up. One that comes after
 // others may not: it could pass a repeat that has yet to leave its [link].
 func (o *overdueIDs) claimFront(j *job) bool {
-	if len(*o) == 0 || j.kind != sendJob || len(j.after) > 0 {
+	if o == nil || j.kind != sendJob || len(j.after) > 0 {
 		return false
 	}
 	i := slices.Index(*o, maphash.String(overdueSeed, j.id))

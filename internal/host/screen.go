@@ -16,7 +16,7 @@ import (
 func (a *activation) screen(w *worker, j *job, now clockReading) (owed bool, err error) {
 	if j.kind == sendJob && now.local.After(j.batch.Deadline) {
 		a.mu.Lock()
-		a.overdue.note(j)
+		a.overdue = a.overdue.with(j)
 		a.mu.Unlock()
 		return false, errTooLate // its client has gone, or is about to retry
 	}
