@@ -179,6 +179,9 @@ func handle[M, S any](name string, o options, sig signature, handler func(M, *Tu
 		readsBodies(h, message)
 		identifier := newIdentifier[M](message, h.IgnoresUnknown)
 		h.Identify, h.RewriteBody = identifier.identify, message.rewriteMessage
+		if identifier.isPlain() {
+			h.ReadAhead = identifier.readAhead
+		}
 		h.Run = func(in app.Input) (app.Output, error) {
 			m, identity, err := identifier.read(in)
 			if err != nil {

@@ -31,7 +31,35 @@ func newIdentifier[M any](message *place, ignoreUnknown bool) identifier[M] {
 
 // read decodes a turn's message. A client's gets its identity now, before the handler can change it.
 func (id identifier[M]) read(in app.Input) (M, app.Identity, error) {
-	return id.readWith(id.present.Of, in)
+	if in.Read == nil {
+		return id.readWith(id.present.Of, in)
+	}
+	if in.BodyRead != nil {
+		in.BodyRead()
+	}
+	return in.Read.Message.(M), in.Read.Identity, nil
+}
+
+// readAhead is [app.Handler.ReadAhead], for a message that [identifier.isPlain].
+func (id identifier[M]) readAhead(body []byte) (app.ReadBody, bool) {
+	m, identity, err := id.read(app.Input{Body: body})
+	return app.ReadBody{Message: m, Identity: identity}, err == nil
+}
+
+// isPlain reports whether the message has no method but its handler, and only fields of Go's own numbers,
+// strings and booleans. To read one runs no code of the program's, and a copy shares nothing that can change.
+func (id identifier[M]) isPlain() bool {
+	t := reflect.TypeFor[M]()
+	if t.Kind() != reflect.Struct || reflect.PointerTo(t).NumMethod() != 1 || len(id.earlier) > 0 {
+		return false
+	}
+	for field := range t.Fields() {
+		kind := field.Type.Kind()
+		if field.Type.PkgPath() != "" || kind > reflect.Float64 && kind != reflect.String {
+			return false
+		}
+	}
+	return true
 }
 
 func (id identifier[M]) readWith(digest func(any) app.Identity, in app.Input) (m M, identity app.Identity, err error) {

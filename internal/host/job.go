@@ -49,6 +49,7 @@ type job struct {
 	id     string
 	after  []api.Predecessor // that are not yet known to have had their turns
 	linked []string          // what it must wait for besides; see [link]
+	ahead  *bodyAhead        // nil unless its actor is busy
 	began  time.Time         // its run
 
 	// An actor.

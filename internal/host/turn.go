@@ -85,7 +85,7 @@ func (w *worker) turn(a *activation, j *job, now time.Time) error {
 		News: j.news(), Fired: j.fired, Summed: j.fired != nil && journal.BeatOf(j.fired, now.UnixMilli()).Count > 1,
 	}
 	if j.kind == sendJob {
-		t.Fingerprint, t.Request, t.Identity = j.fingerprint(), j.send.Request, journal.IdentityOf(j.message, out.Identity)
+		t.Fingerprint, t.Request, t.Identity = j.fingerprint(), j.send.Request, j.identity(out.Identity)
 		t.Producer = j.send.Producer
 	}
 	if redo := j.redo(); redo != nil {
@@ -152,6 +152,7 @@ func (w *worker) runWithRoom(a *activation, j *job, forecast *forecast, swelling
 		Actor: a.actor, Position: a.journal.Position() + 1, Body: j.body, Stored: j.hasStoredBody(), State: a.journal.State(), Rows: a.journal,
 		Result: app.Result{Ending: app.Ending(j.result.GetEnding()), Data: j.result.GetData()}, Rand: sh.Env.Rand, AfterLoss: sh.session.Hold().AfterLoss,
 	}
+	in.Read = j.ahead.ready()
 	j.setTime(&in, now)
 	var last *encoder
 	if !j.run.placed {

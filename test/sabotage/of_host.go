@@ -261,6 +261,20 @@ var _ = guard([]safeguard{
 		pkg: "internal/host", test: "TestLongMailboxAppliesNoRepeat", seed: 8000001,
 	},
 	{
+		name: "the look ahead leaves a body that does not fit to its turn",
+		file: "internal/host",
+		find: "if fits {", put: "if fits || BROKEN {",
+		test:   "TestBodiesThatAreReadAheadAreAppliedAndKnownAgain",
+		unseen: "its plain messages all fit",
+	},
+	{
+		name: "the look ahead runs no method of a message",
+		file: "actor",
+		find: "reflect.PointerTo(t).NumMethod() != 1", put: "!BROKEN && reflect.PointerTo(t).NumMethod() != 1",
+		pkg: "internal/host", test: "TestOnlyPlainMessagesAreReadAhead",
+		unseen: "its messages' methods are harmless",
+	},
+	{
 		name: "the look ahead sees unsaved rows",
 		file: "internal/journal",
 		find: "a.unsaved.find(row.kind, row.name); unsaved {", put: "a.unsaved.find(row.kind, row.name); unsaved && !BROKEN {",

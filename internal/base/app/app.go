@@ -83,10 +83,19 @@ type Handler struct {
 	// Identify reads a client's body as Run does, and does no more. If it is in an earlier form that has
 	// the given schema, the identity is made under that.
 	Identify func(in Input, schema uint32) Identity
+	// ReadAhead, if not nil, reads a client's body as Run would, and reports whether it fits.
+	// It runs none of the application's code, so any goroutine may call it.
+	ReadAhead func(body []byte) (ReadBody, bool)
 	// RewriteBody and RewriteResult are [Type.RewriteState] for a stored message, and for a sequel's reply. They keep its JSON.
 	RewriteBody, RewriteResult func([]byte) ([]byte, error)
 	// Message and Reply are the Go types. Reply is nil if there is none.
 	Message, Reply reflect.Type
+}
+
+// ReadBody is what [Handler.ReadAhead] has made of a body. No run changes it.
+type ReadBody struct {
+	Message  any
+	Identity Identity
 }
 
 // Input is what a turn starts from. Its bytes must not be changed.
@@ -113,6 +122,8 @@ type Input struct {
 	Renew func() error
 	// BodyRead, unless nil, is called as soon as the body has been decoded, or that has failed.
 	BodyRead func()
+	// Read, unless nil, is Body as its handler has read it ahead.
+	Read *ReadBody
 	// Step, unless nil, [Step.Serves] this input, and spares a [Remote] handler its trip.
 	Step *Step
 }
