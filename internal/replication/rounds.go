@@ -33,7 +33,7 @@ func (p *roundPolicy) next(s roundSample) time.Duration {
 		s.load = max(s.load, min(p.load, float64(2*longestRound/shortestRound))*3/4)
 	}
 	p.load, p.commit = s.load, cmp.Or(s.commit, p.commit)
-	if s.pressed && p.load > 0 {
+	if xOldRounds == 0 && s.pressed && p.load > 0 {
 		return pressedRoundFor(p.commit)
 	}
 	return roundFor(p.load, p.commit)
@@ -60,7 +60,7 @@ func roundFor(load float64, commit time.Duration) time.Duration {
 // such a node: it counts writes against all of the cores, and they may be few, large, or on cores that are stolen.
 func pressedRoundFor(commit time.Duration) time.Duration {
 	period := shortestRound
-	for period < longestPressedRound && period <= commit {
+	for period < longestPressedRound && period <= commit<<xWide {
 		period *= 2
 	}
 	return period
