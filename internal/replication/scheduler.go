@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"os"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,6 +30,10 @@ const (
 // if it is busy, and otherwise as its [pacer] says. Until then their appends are corked.
 type commitScheduler struct {
 	pacer    pacer
+	held     atomic.Bool
+	late     *time.Timer
+	worked   time.Duration
+	used     float64
 	cork     *transport.Cork
 	now      func() time.Time
 	busyRate float64
@@ -50,11 +56,19 @@ type commitScheduler struct {
 
 // newCommitScheduler takes what wakes the writer for the writes that it holds.
 func newCommitScheduler(write func(), cork *transport.Cork, now func() time.Time, busyRate int) *commitScheduler {
-	start := func() {
-		write()
+	c := &commitScheduler{cork: cork, now: now, busyRate: float64(busyRate)}
+	late := time.AfterFunc(time.Hour, write)
+	c.late = late
+	c.pacer.start = func() {
+		if xLazy > 0 && c.round() != 0 {
+			c.held.Store(true)
+			late.Reset(time.Millisecond)
+		} else {
+			write()
+		}
 		cork.Flush() // last, since Go runs first what it woke last, and the followers have farther to go
 	}
-	return &commitScheduler{pacer: pacer{start: start}, cork: cork, now: now, busyRate: float64(busyRate)}
+	return c
 }
 
 // Gathers is to be asked once for each write that comes to a proposer. It reports whether
@@ -113,8 +127,13 @@ func (c *commitScheduler) applied(serial uint64, took time.Duration) {
 }
 
 // review sets the period by the load since it was last called.
-func (c *commitScheduler) review() {
+func (c *commitScheduler) review(busy func() time.Duration) {
 	now := time.Now()
+	if busy != nil {
+		worked := busy()
+		c.used += (min(1, float64(worked-c.worked)/float64(now.Sub(c.since))) - c.used) / 2
+		c.worked = worked
+	}
 	load := float64(c.overlaps.Swap(0)) / max(now.Sub(c.since), tickEvery).Seconds() / c.busyRate
 	if load > 0 { // A node that stalls counts few writes, and needs its rounds most just after.
 		load = max(load, min(c.load, float64(2*longestRound/shortestRound))*3/4)
@@ -123,7 +142,19 @@ func (c *commitScheduler) review() {
 		c.commit = time.Duration(c.commitTime.Swap(0) / commits)
 	}
 	c.since, c.load = now, load
-	c.period.Store(int64(roundFor(load, c.commit)))
+	period := roundFor(load, c.commit)
+	if period != 0 && xRound > 0 {
+		period = time.Duration(xRound) * time.Millisecond
+	}
+	if period != 0 && xBusy > 0 {
+		period = shortestRound
+		for _, step := range []float64{0.35, 0.5, float64(xBusy) / 100} {
+			if c.used > step {
+				period *= 2
+			}
+		}
+	}
+	c.period.Store(int64(period))
 }
 
 // roundFor doubles the period with the load, but not beyond twice what a commit takes. So callers that wait for
@@ -139,3 +170,10 @@ func roundFor(load float64, commit time.Duration) time.Duration {
 	}
 	return period
 }
+
+func experiment(name string) int {
+	n, _ := strconv.Atoi(os.Getenv(name))
+	return n
+}
+
+var xLazy, xRound, xBusy = experiment("X_LAZY"), experiment("X_ROUND"), experiment("X_BUSY")

@@ -173,7 +173,12 @@ func New(c Config) *Store {
 	c.Transport.OnSilence(s.replaceSilent)
 	c.Transport.HandlePoster(s.connected)
 	c.Transport.HandlePost(transport.KindRaft, s.receive)
-	c.Transport.AfterPosts(s.writer.startHeard)
+	c.Transport.AfterPosts(func() {
+		if s.writer.heard.Load() && s.scheduler.held.Swap(false) {
+			s.scheduler.late.Stop()
+		}
+		s.writer.startHeard()
+	})
 	c.Transport.HandlePost(transport.KindChecksum, s.receiveChecksum)
 	c.Transport.HandleBulkCall(transport.KindFetch, streamTimeout, s.serveFetch)
 	c.Transport.HandleStream(transport.KindSnapshot, s.receiveSnapshot)
@@ -283,7 +288,7 @@ func (s *Store) tickLoop() {
 		s.fitForDirectory.Store(s.FitForDirectory != nil && s.FitForDirectory())
 		s.watchStarvation(&late, due)
 		s.lazy.wake()
-		s.scheduler.review()
+		s.scheduler.review(s.Env.Busy)
 		now := tick(s.ticks.Add(1))
 		if now%beat == 0 {
 			s.syncs.note(s.Disk.SyncTime())
