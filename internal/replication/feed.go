@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/base/codec"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	pb "github.com/keelhaul/keelhaul/internal/replication/replicationpb"
@@ -209,7 +210,7 @@ func (g *group) serve(from ident.Node, ask *pb.Fetch, answer func([]byte, func()
 	gone := func() {}
 	defer func() { answer(reply, gone) }()
 	// It waits before it chooses the piece, or that might no longer reach the entries in memory.
-	if ifValid(func() { needed = g.needs(ask.From, first) }) && !needed {
+	if ifValid(func() { needed = g.needs(ask.From, first) }) && !needed && xFree == 0 {
 		s.throttle.wait(s.ctx, pieceBytes)
 		defer func() { s.throttle.charge(len(reply) - pieceBytes) }()
 	}
@@ -244,7 +245,12 @@ func (g *group) serve(from ident.Node, ask *pb.Fetch, answer func([]byte, func()
 	}
 	defer release()
 	if first < hi {
-		entries, err = g.entries.load(first, hi, bytes)
+		slicer := admission.Slicer{Queue: s.Queue}
+		entries, err = g.entries.loadStep(first, hi, bytes, func() {
+			if xFree > 0 && !needed {
+				slicer.Step()
+			}
+		})
 	}
 	if ifValid(func() {
 		entries = upTo(entries, g.feedLimit(g.peers[ask.From]))

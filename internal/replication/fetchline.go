@@ -34,7 +34,7 @@ func (l *fetchLine) join(shard ident.Shard, toHost bool) *fetchTicket {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.taken < maxCatchingUp {
+	if l.taken < max(maxCatchingUp, xSlots) {
 		l.taken++
 		close(t.called)
 	} else {

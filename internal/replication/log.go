@@ -104,9 +104,14 @@ func (l *raftLog) piece(lo uint64) (hi uint64, bytes int) {
 // It looks each entry up. An iterator would read and hold a block of every level, and a block
 // is as large as its largest row, so it would take many times the memory that was set aside.
 func (l *raftLog) load(lo, hi uint64, bytes int) (entries []*raftpb.Entry, err error) {
+	return l.loadStep(lo, hi, bytes, func() {})
+}
+
+func (l *raftLog) loadStep(lo, hi uint64, bytes int, step func()) (entries []*raftpb.Entry, err error) {
 	r := l.db.Entries(l.shard)
 	defer r.Close()
 	for ; lo < hi && bytes > 0; lo++ {
+		step()
 		stored, err := l.get(r, lo)
 		if err != nil {
 			return nil, err

@@ -177,3 +177,4 @@ func experiment(name string) int {
 }
 
 var xLazy, xRound, xBusy = experiment("X_LAZY"), experiment("X_ROUND"), experiment("X_BUSY")
+var xFree, xSlots = experiment("X_FREE"), experiment("X_SLOTS")
