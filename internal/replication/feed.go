@@ -199,7 +199,7 @@ func (g *group) serve(from ident.Node, ask *pb.Fetch, answer func([]byte, func()
 	gone := func() {}
 	defer func() { answer(reply, gone) }()
 	// It waits before it chooses the piece, or that might no longer reach the entries in memory.
-	if ifValid(func() { needed = g.needs(ask.From, first) }) && !needed {
+	if ifValid(func() { needed = g.needs(ask.From, first) }) && !needed && xFree == 0 {
 		s.throttle.wait(s.ctx, pieceBytes)
 		defer func() { s.throttle.charge(len(reply) - pieceBytes) }()
 	}
@@ -233,7 +233,7 @@ func (g *group) serve(from ident.Node, ask *pb.Fetch, answer func([]byte, func()
 		return
 	}
 	defer release()
-	if first < hi && needed {
+	if first < hi && (needed || xWhole > 0) {
 		entries, err = g.entries.load(first, hi, bytes)
 	} else if first < hi {
 		slicer := admission.Slicer{Queue: s.Queue}

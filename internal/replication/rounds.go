@@ -33,7 +33,7 @@ func (p *roundPolicy) next(s roundSample) time.Duration {
 		s.load = max(s.load, min(p.load, float64(2*longestRound/shortestRound))*3/4)
 	}
 	p.load, p.commit = s.load, cmp.Or(s.commit, p.commit)
-	if s.pressed && p.load > 0 {
+	if xOldRounds == 0 && s.pressed && p.load > 0 {
 		return pressedRoundFor(p.commit)
 	}
 	return roundFor(p.load, p.commit)

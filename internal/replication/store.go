@@ -147,7 +147,7 @@ func New(c Config) *Store {
 		sending:    newPeerPool(maxSending),
 		receiving:  make(slots, maxReceiving),
 		checking:   make(slots, 2),
-		catchingUp: fetchLine{places: catchUpPlaces(env.Cores())},
+		catchingUp: fetchLine{places: cmp.Or(xSlots, catchUpPlaces(env.Cores()))},
 		rebuilding: make(slots, 1),
 		donating:   make(slots, 1),
 		groups:     groupSet{byShard: map[ident.Shard]*group{}},
