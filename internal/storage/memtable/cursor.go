@@ -127,5 +127,7 @@ func (c *cursor) finish(d direction) {
 	if d == forward && c.bounds.End != nil && bytes.Compare(c.row.key(), c.bounds.End) >= 0 ||
 		d == backward && bytes.Compare(c.row.key(), c.bounds.Start) < 0 {
 		c.row = nil
+	} else {
+		c.row.check()
 	}
 }

@@ -2,20 +2,21 @@ package memtable
 
 import (
 	"encoding/binary"
+	"hash/crc32"
 	"math"
 	"slices"
 )
 
 // A version is a row as one write left it. It lies in an arena, as
 //
-//	older:4 seq:4 flags:1 keySize:3 valueSize:4 key value
+//	older:4 seq:4 flags:1 keySize:3 valueSize:4 sum:4 key value
 //
 // A window numbers its writes from 1, and a view sees those up to its own number.
 // A row's older versions are kept only while a view sees them.
 type version []byte
 
 const (
-	versionHeader = 16
+	versionHeader = 20
 
 	flagDeleted = 1
 	flagWasSet  = 2 // the window's first write of the row set it
@@ -44,7 +45,30 @@ func (a *arena) newVersion(older ref, seq uint32, flags byte, key, value []byte)
 	binary.LittleEndian.PutUint32(v[8:], uint32(len(key))<<8|uint32(flags))
 	binary.LittleEndian.PutUint32(v[12:], uint32(len(value)))
 	copy(v[versionHeader+copy(v[versionHeader:], key):], value)
+	binary.LittleEndian.PutUint32(v[16:], v.sumOf(key, value)) // not of the copy, whose cells may be stuck
 	return r
+}
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+func (v version) sumOf(key, value []byte) uint32 {
+	return crc32.Update(crc32.Update(v.seed(), castagnoli, key), castagnoli, value)
+}
+
+// seed brings the number, the flags and the key's size into the sum.
+func (v version) seed() uint32 { return v.seq()*0x9e3779b1 ^ binary.LittleEndian.Uint32(v[8:]) }
+
+// changedInMemory ends the process. The log has the row as it was written, so the next start is sound.
+const changedInMemory = "memtable: a row has changed in memory since it was written; have this machine's memory tested"
+
+// check comes before a row leaves the table. A row lies here for up to minutes, and the files' checksums begin only
+// at its flush. So a bit that flipped meanwhile would stay in this replica, until a comparison with the others came by.
+func (v version) check() {
+	sum, size := binary.LittleEndian.Uint32(v[16:]), v.size()
+	if size > len(v) || crc32.Update(v.seed(), castagnoli, v[versionHeader:size]) != sum {
+		go panic(changedInMemory) // where no caller recovers from it
+		select {}
+	}
 }
 
 // seenBetween reports whether a view sees the write from, and not the write until. Views are sorted.

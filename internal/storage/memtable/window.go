@@ -36,6 +36,7 @@ func (w *Window) latest(s *stripe, kind byte, key []byte) (_ version, known bool
 		return nil, w.deleted.hide(key, 0)
 	}
 	v := s.version(p.leaf.rows[p.slot])
+	v.check()
 	if v.deleted() || w.deleted.hide(key, v.seq()) {
 		return nil, true
 	}
@@ -105,6 +106,7 @@ func (w *Window) Rows(kind byte) iter.Seq[Row] {
 					rows[i], seqs[i] = Row{v.key(), v.value(), v.deleted(), v.flags()&flagWasSet != 0}, v.seq()
 				}
 				for i, row := range rows[:l.count] {
+					s.version(l.rows[i]).check()
 					if !w.deleted.hide(row.Key, seqs[i]) && !yield(row) {
 						return
 					}
