@@ -19,7 +19,7 @@ type cursor struct {
 
 	part        part
 	fence, slot int
-	shape       uint32 // of the stripe, when those were right
+	ordered     rowID // how many rows of the part were in order when those were right
 }
 
 func (c *cursor) open(t *Table, l layer, bounds Span) {
@@ -29,16 +29,31 @@ func (c *cursor) open(t *Table, l layer, bounds Span) {
 	c.unlock()
 }
 
-func (c *cursor) lock() {
-	if c.layer.view != everything {
-		c.table.locks[c.part.stripe()].Lock()
-	}
-}
+func (c *cursor) lock() { c.table.lockToRead(c.part.stripe()) }
 
-func (c *cursor) unlock() {
-	if c.layer.view != everything {
-		c.table.locks[c.part.stripe()].Unlock()
+func (c *cursor) unlock() { c.table.locks[c.part.stripe()].Unlock() }
+
+func (c *cursor) rows() *partRows { return c.layer.rows[c.part.stripe()].part(c.part.kind()) }
+
+// orderedPerLock bounds how long a cursor keeps writers waiting.
+const orderedPerLock = 256
+
+// enter takes the part's lock, and sees to it that all rows which the view may see there are in order.
+// It returns nil if there are none. The view's batches have all been written, since it has waited for the lock.
+func (c *cursor) enter() *partRows {
+	c.lock()
+	rows := c.rows()
+	if rows == nil {
+		return nil
 	}
+	end := rowID(len(rows.latest))
+	for rows.order.count+orderedPerLock < end {
+		rows.orderUpTo(rows.order.count + orderedPerLock)
+		c.unlock()
+		c.lock()
+	}
+	rows.orderUpTo(end)
+	return rows
 }
 
 // seek goes forward to the first row from key on, or backward to the last before it. Backward, nil comes after all keys.
@@ -54,47 +69,49 @@ func (c *cursor) seek(key []byte, d direction) {
 }
 
 func (c *cursor) seekInPart(key []byte, d direction) {
-	if !c.layer.has(c.part.kind()) {
+	if !c.layer.kinds.has(c.part.kind()) {
 		return
 	}
-	s := &c.layer.rows[c.part.stripe()]
-	c.lock()
+	rows := c.enter()
 	defer c.unlock()
-	c.find(s, key)
+	if rows == nil {
+		return
+	}
+	c.find(rows, key)
 	if d == backward {
 		c.slot--
 	}
-	c.settle(s, d)
+	c.settle(rows, d)
 }
 
-func (c *cursor) find(s *stripe, key []byte) {
-	p := s.find(c.part.kind(), key)
+func (c *cursor) find(rows *partRows, key []byte) {
+	p := rows.place(key)
 	c.fence, c.slot = p.fence, p.slot
 }
 
 // step moves on from a row, in the direction of the last seek.
 func (c *cursor) step(d direction) {
-	s := &c.layer.rows[c.part.stripe()]
 	c.lock()
-	if c.shape != s.shape {
-		c.find(s, c.row.key())
+	rows := c.rows()
+	if c.ordered != rows.order.count {
+		c.find(rows, c.row.key())
 	}
 	c.slot += int(d)
-	c.settle(s, d)
+	c.settle(rows, d)
 	c.unlock()
 	c.finish(d)
 }
 
 // settle stops at the first row that the view sees, from the slot on and within the part.
-func (c *cursor) settle(s *stripe, d direction) {
-	c.row, c.shape = nil, s.shape
-	for fences := s.fences(c.part.kind()); 0 <= c.fence && c.fence < len(fences); c.fence += int(d) {
-		l := s.leaf(fences[c.fence].leaf)
+func (c *cursor) settle(rows *partRows, d direction) {
+	c.row, c.ordered = nil, rows.order.count
+	for fences := rows.order.fences; 0 <= c.fence && c.fence < len(fences); c.fence += int(d) {
+		l := fences[c.fence].leaf
 		if d == backward {
 			c.slot = min(c.slot, int(l.count)-1)
 		}
 		for ; 0 <= c.slot && c.slot < int(l.count); c.slot += int(d) {
-			if c.row = s.seenAt(l.rows[c.slot], c.layer.view); c.row != nil {
+			if c.row = rows.arena.seenAt(rows.latest[l.rows[c.slot]], c.layer.view); c.row != nil {
 				return
 			}
 		}
@@ -113,15 +130,15 @@ func (c *cursor) finish(d direction) {
 	for c.row == nil {
 		if c.part += part(d); c.part < first || last < c.part {
 			return
-		} else if !c.layer.has(c.part.kind()) {
+		} else if !c.layer.kinds.has(c.part.kind()) {
 			continue
 		}
-		s := &c.layer.rows[c.part.stripe()]
-		c.lock()
-		if c.fence, c.slot = 0, 0; d == backward {
-			c.fence, c.slot = len(s.fences(c.part.kind()))-1, leafRows
+		if rows := c.enter(); rows != nil {
+			if c.fence, c.slot = 0, 0; d == backward {
+				c.fence, c.slot = len(rows.order.fences)-1, leafRows
+			}
+			c.settle(rows, d)
 		}
-		c.settle(s, d)
 		c.unlock()
 	}
 	if d == forward && c.bounds.End != nil && bytes.Compare(c.row.key(), c.bounds.End) >= 0 ||

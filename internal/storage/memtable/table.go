@@ -1,8 +1,10 @@
-// Package memtable holds a store's latest writes in memory, in the order of their keys, and shows
-// them on top of its older rows. It does no I/O of its own.
+// Package memtable holds a store's latest writes in memory, and shows them
+// on top of its older rows. It does no I/O of its own.
 //
 // A memtable in an LSM tree keeps every write. This one keeps every row: a write takes the place of the
 // one before, unless a [View] still sees that. So a busy actor's head is there once, and is written out once.
+//
+// A write costs one look in a hash table. Rows are put in order only for whoever scans them: see [order].
 //
 // Writes gather in the active [Window]. [Table.Freeze] begins another. The owner then gives the frozen
 // one's rows to the tree, and calls [Table.Retire].
@@ -13,6 +15,7 @@ import (
 	"io"
 	"math/bits"
 	"sync"
+	"sync/atomic"
 )
 
 // Table is a memtable. All its methods may be called concurrently, but Freeze and Retire not with each other.
@@ -20,12 +23,19 @@ import (
 // Shards are applied side by side, so the rows are divided among locks. A batch has all the locks that it needs
 // before it numbers its writes, and gives up each only when it is done with it. So whoever has seen one of
 // its writes, or holds a view with a later number, waits for the others.
+//
+// But a Get of a row that the table lacks takes no lock, so it waits for no writer that has lost its processor.
+// It comes before the batches under way. Only those writes of a batch that are in the last stripe can be seen
+// before all are done, so whoever reads there sends the Gets that follow to the locks: see [Table.lockToRead].
 type Table struct {
 	locks [stripes]struct {
 		sync.Mutex
 		_ [56]byte // a cache line each
 	}
 	deletionCost int64
+
+	unlocked atomic.Pointer[[2]*Window] // active and frozen, for those who hold no lock
+	exposed  atomic.Uint64              // a bit for each stripe whose latest batch may have been seen in part
 
 	mu             sync.Mutex // comes after locks
 	active, frozen *Window    // changed under all the locks
@@ -37,7 +47,14 @@ const maxDeletions = 8192
 
 // New returns an empty table, whose owner means to freeze windows at about that size.
 func New(windowBytes int64) *Table {
-	return &Table{active: newWindow(), deletionCost: windowBytes / maxDeletions}
+	t := &Table{deletionCost: windowBytes / maxDeletions}
+	t.setWindows(newWindow(), nil)
+	return t
+}
+
+func (t *Table) setWindows(active, frozen *Window) {
+	t.active, t.frozen = active, frozen
+	t.unlocked.Store(&[2]*Window{active, frozen})
 }
 
 const allSliced = 1<<partsPerKind - 1
@@ -47,6 +64,14 @@ func (t *Table) lock(sliced uint64) {
 		t.locks[bits.TrailingZeros64(sliced)].Lock()
 	}
 	t.locks[stripes-1].Lock()
+}
+
+// lockToRead takes a stripe's lock.
+func (t *Table) lockToRead(stripe int) {
+	t.locks[stripe].Lock()
+	if stripe == stripes-1 {
+		t.exposed.Store(allSliced)
+	}
 }
 
 func (t *Table) unlockSliced(sliced uint64) {
@@ -69,6 +94,9 @@ func (t *Table) Apply(b *Batch) {
 	} else if !b.Empty() {
 		// Nearly every batch needs the last stripe, for a row or two. So those go first.
 		t.lock(b.sliced)
+		if t.exposed.Load()&b.sliced != 0 {
+			t.exposed.And(^b.sliced)
+		}
 		seq := t.number(b)
 		t.write(b, seq, stripes-1, stripes)
 		t.locks[stripes-1].Unlock()
@@ -82,11 +110,7 @@ func (t *Table) Apply(b *Batch) {
 // number returns the number before those of a batch's writes, and notes the views that must not see them.
 func (t *Table) number(b *Batch) (seq uint32) {
 	w := t.active
-	for i, kinds := range b.kinds {
-		if kinds&^w.kinds[i].Load() != 0 {
-			w.kinds[i].Or(kinds)
-		}
-	}
+	w.kinds.add(b.kinds)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	b.views = append(b.views[:0], w.views...)
@@ -103,6 +127,7 @@ func (t *Table) write(b *Batch, seq uint32, from, to int) {
 				ahead.add(&rows[p.stripe()], p.kind(), w, seq, b.views)
 			}
 		} else if bytes.Compare(w.Key, w.Value) < 0 {
+			t.active.spanned.add(kindsOf(Span{w.Key, w.Value}))
 			pieces := t.active.deleted.add(Span{bytes.Clone(w.Key), bytes.Clone(w.Value)}, seq, b.views)
 			t.active.size.Add(int64(pieces)*t.deletionCost + int64(len(w.Key)+len(w.Value)))
 		}
@@ -143,7 +168,7 @@ func (t *Table) Freeze(last func(*Batch)) *Window {
 	t.write(b, t.number(b), 0, stripes)
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.active, t.frozen = next, t.active
+	t.setWindows(next, t.active)
 	return t.frozen
 }
 
@@ -156,27 +181,31 @@ func (t *Table) Retire() {
 	if len(t.frozen.views) > 0 {
 		t.retired = append(t.retired, t.frozen)
 	}
-	t.frozen = nil
+	t.setWindows(t.active, nil)
 }
 
 // Get reports whether the table knows what has become of a row. If not, the tree does, at any time from
 // now on. The closer is nil if the row is deleted. Otherwise the value is valid until that is closed.
 func (t *Table) Get(key []byte) (value []byte, closer io.Closer, known bool) {
-	p := partOf(key)
-	lock := &t.locks[p.stripe()]
-	lock.Lock()
-	v, known := t.active.latest(&t.active.rows[p.stripe()], p.kind(), key)
-	if v != nil && v.size() <= largeBlock {
-		c := copies.Get().(*valueCopy)
-		c.value = append(c.value[:0], v.value()...)
-		lock.Unlock()
-		return c.value, c, true
+	p, hash := partOf(key), hashOf(key)
+	exposed := t.exposed.Load()>>p.stripe()&1 != 0
+	windows := t.unlocked.Load()
+	frozen := windows[1]
+	var v version
+	if exposed || windows[0].mayKnow(p, hash) {
+		t.lockToRead(p.stripe())
+		v, known = t.active.latest(&t.active.rows[p.stripe()], p.kind(), key)
+		if v != nil && v.size() <= largeBlock {
+			c := copies.Get().(*valueCopy)
+			c.value = append(c.value[:0], v.value()...)
+			t.locks[p.stripe()].Unlock()
+			return c.value, c, true
+		}
+		frozen = t.frozen
+		t.locks[p.stripe()].Unlock()
 	}
-	if frozen := t.frozen; !known && frozen != nil {
-		lock.Unlock()
+	if !known && frozen != nil && frozen.mayKnow(p, hash) {
 		v, known = frozen.latest(&frozen.rows[p.stripe()], p.kind(), key)
-	} else {
-		lock.Unlock()
 	}
 	if v == nil {
 		return nil, nil, known

@@ -7,7 +7,7 @@ import (
 	"testing"
 )
 
-// BenchmarkEvent writes a head, a receipt and a turn of one of 100,000 actors, in windows of 200 MiB.
+// BenchmarkEvent writes a head, a receipt and a turn of one of 100,000 actors, in windows of 200 MiB, and reads those in order.
 // A node of a large cluster has few of the slices, and few events in a batch.
 func BenchmarkEvent(b *testing.B) {
 	b.Run("small cluster", func(b *testing.B) { writeEvents(b, 16384, 32) })
@@ -31,8 +31,17 @@ func writeEvents(b *testing.B, slices, together uint64) {
 			t.Apply(batch)
 			batch.Reset()
 			if size := t.Sizes().Active; size > window {
-				t = New(window)
+				flush(t)
 			}
 		}
 	}
+}
+
+func flush(t *Table) {
+	w := t.Freeze(func(*Batch) {})
+	for _, kind := range w.Kinds() {
+		for range w.Rows(kind) {
+		}
+	}
+	t.Retire()
 }

@@ -35,6 +35,12 @@ func (v version) size() int      { return v.keyEnd() + int(binary.LittleEndian.U
 func (v version) key() []byte    { return slices.Clip(v[versionHeader:v.keyEnd()]) }
 func (v version) value() []byte  { return slices.Clip(v[v.keyEnd():v.size()]) }
 
+// warm reads a byte in each of the version's first cache lines, and the caller must seem to use the result.
+func (v version) warm() uint32 {
+	last := len(v) - 1
+	return uint32(v[0]) + uint32(v[min(64, last)]) + uint32(v[min(128, last)])
+}
+
 func (a *arena) version(r ref) version { return a.at(r) }
 
 func (a *arena) newVersion(older ref, seq uint32, flags byte, key, value []byte) ref {

@@ -10,8 +10,9 @@ import (
 // is frozen and not yet retired. They may be called concurrently, and the bytes that they give never change.
 type Window struct {
 	rows    [stripes]stripe
-	deleted deletions        // changed under all of the table's locks
-	kinds   [4]atomic.Uint64 // a bit for each that has a row, or is about to
+	deleted deletions // changed under all of the table's locks
+	kinds   kindSet   // those that have a row, or are about to
+	spanned kindSet   // those that a deleted span may touch
 	size    atomic.Int64
 
 	// These need the table's mu.
@@ -27,15 +28,18 @@ func newWindow() *Window {
 	return w
 }
 
-func (w *Window) has(kind byte) bool { return w.kinds[kind/64].Load()&(1<<(kind%64)) != 0 }
+// mayKnow needs no lock. If it says no, neither a row nor a deleted span has that key, but for batches under way.
+func (w *Window) mayKnow(p part, hash uint32) bool {
+	return w.kinds.has(p.kind()) && w.rows[p.stripe()].hashed.has(hash) || w.spanned.has(p.kind())
+}
 
 // latest reports whether the window knows what has become of a row, and returns it unless it is deleted.
 func (w *Window) latest(s *stripe, kind byte, key []byte) (_ version, known bool) {
-	p := s.find(kind, key)
-	if !p.found {
+	row := s.find(kind, key, hashOf(key))
+	if row == nil {
 		return nil, w.deleted.hide(key, 0)
 	}
-	v := s.version(p.leaf.rows[p.slot])
+	v := s.version(*row)
 	v.check()
 	if v.deleted() || w.deleted.hide(key, v.seq()) {
 		return nil, true
@@ -57,7 +61,7 @@ func KindSpan(kind byte) (s Span) {
 // Kinds lists those in which the window may have a row or a deleted span.
 func (w *Window) Kinds() (kinds []byte) {
 	for kind := range 256 {
-		if w.has(byte(kind)) || len(w.Spans(KindSpan(byte(kind)))) > 0 {
+		if w.kinds.has(byte(kind)) || len(w.Spans(KindSpan(byte(kind)))) > 0 {
 			kinds = append(kinds, byte(kind))
 		}
 	}
@@ -94,20 +98,17 @@ type Row struct {
 // Rows yields those of a kind in order, but for any that went with a span.
 func (w *Window) Rows(kind byte) iter.Seq[Row] {
 	return func(yield func(Row) bool) {
-		var rows [leafRows]Row
-		var seqs [leafRows]uint32
 		for p := part(kind) * partsPerKind; p < (part(kind)+1)*partsPerKind; p++ {
-			s := &w.rows[p.stripe()]
-			for _, f := range s.fences(kind) {
-				l := s.leaf(f.leaf)
-				// In a loop of their own, a leaf's cache misses overlap.
-				for i, r := range l.rows[:l.count] {
-					v := s.version(r)
-					rows[i], seqs[i] = Row{v.key(), v.value(), v.deleted(), v.flags()&flagWasSet != 0}, v.seq()
-				}
-				for i, row := range rows[:l.count] {
-					s.version(l.rows[i]).check()
-					if !w.deleted.hide(row.Key, seqs[i]) && !yield(row) {
+			rows := w.rows[p.stripe()].part(kind)
+			if rows == nil {
+				continue
+			}
+			for some := range rows.sorted() {
+				for _, k := range some {
+					v := rows.version(k.id())
+					v.check()
+					row := Row{v.key(), v.value(), v.deleted(), v.flags()&flagWasSet != 0}
+					if !w.deleted.hide(row.Key, v.seq()) && !yield(row) {
 						return
 					}
 				}
