@@ -10,7 +10,7 @@ import (
 type ref uint32
 
 const (
-	refSize, grain = 4, 16
+	grain = 16
 	// Chunks double in size, so that a stripe with few rows takes little memory.
 	firstChunk, fullChunk = 1 << 10, 64 << 10
 	offsetBits            = 12

@@ -16,14 +16,10 @@ func (k sortKey) id() rowID { return rowID(k) }
 const sortedTogether = 64
 
 // sorted yields the rows of a frozen window's part in order, a few at a time. It needs no lock.
-// It begins with the bytes after the kind, which have the slice, and sorts a slice's rows only as it comes to them.
+// It sorts a slice's rows only as it comes to them.
 func (p *partRows) sorted() iter.Seq[[]sortKey] {
 	return func(yield func([]sortKey) bool) {
-		keys := make([]sortKey, len(p.latest))
-		for id := range keys {
-			keys[id] = sortKey(id)
-		}
-		p.sortByBytesAt(keys, 1)
+		keys := p.bySlice()
 		for len(keys) > 0 {
 			end := min(sortedTogether, len(keys))
 			end += ties(keys[end-1:]) - 1
@@ -37,6 +33,23 @@ func (p *partRows) sorted() iter.Seq[[]sortKey] {
 	}
 }
 
+// bySlice reads no row.
+func (p *partRows) bySlice() []sortKey {
+	keys, least := make([]sortKey, len(p.slices)), slices.Min(p.slices)
+	next := make([]uint32, int(slices.Max(p.slices)-least)+2) // where each slice's next row goes
+	for _, s := range p.slices {
+		next[int(s-least)+1]++
+	}
+	for i := 1; i < len(next); i++ {
+		next[i] += next[i-1]
+	}
+	for id, s := range p.slices {
+		keys[next[s-least]] = sortKey(s)<<32 | sortKey(id)
+		next[s-least]++
+	}
+	return keys
+}
+
 // warm has the rows' cache misses overlap.
 //
 //go:noinline
@@ -47,19 +60,14 @@ func (p *partRows) warm(keys []sortKey) (sum uint32) {
 	return sum
 }
 
-// sortByBytesAt is for rows whose keys agree up to there. A key that ends counts as going on with zeros.
-func (p *partRows) sortByBytesAt(keys []sortKey, at int) {
-	for i, k := range keys {
-		key := p.key(k.id())
-		if len(key) < at+4 {
-			var padded [4]byte
-			copy(padded[:], key[min(at, len(key)):])
-			keys[i] = sortKey(binary.BigEndian.Uint32(padded[:]))<<32 | sortKey(k.id())
-		} else {
-			keys[i] = sortKey(binary.BigEndian.Uint32(key[at:]))<<32 | sortKey(k.id())
-		}
+// bytesAt is four bytes of a key. One that ends counts as going on with zeros.
+func bytesAt(key []byte, at int) uint32 {
+	if len(key) >= at+4 {
+		return binary.BigEndian.Uint32(key[at:])
 	}
-	slices.Sort(keys)
+	var padded [4]byte
+	copy(padded[:], key[min(at, len(key)):])
+	return binary.BigEndian.Uint32(padded[:])
 }
 
 // ties is how many keys from the first on have its bytes.
@@ -82,7 +90,10 @@ func (p *partRows) breakTies(keys []sortKey) {
 		for _, k := range group[1:] {
 			shared = shared[:commonPrefix(shared, p.key(k.id()))]
 		}
-		p.sortByBytesAt(group, len(shared))
+		for i, k := range group {
+			group[i] = sortKey(bytesAt(p.key(k.id()), len(shared)))<<32 | sortKey(k.id())
+		}
+		slices.Sort(group)
 		if ties(group) < len(group) {
 			p.breakTies(group)
 		} else { // one ends where the others have zeros

@@ -50,9 +50,13 @@ type rowID uint32
 // partRows is a part's rows in the order of their first writes.
 type partRows struct {
 	arena  *arena
-	latest []ref // by rowID
-	order  order // needs the stripe's lock, even in a window that is frozen
+	latest []ref    // by rowID
+	slices []uint16 // likewise: the two bytes after each key's kind
+	order  order    // needs the stripe's lock, even in a window that is frozen
 }
+
+// listedRowSize is what a row takes in those two lists.
+const listedRowSize = 6
 
 func (p *partRows) version(id rowID) version { return p.arena.version(p.latest[id]) }
 
@@ -98,7 +102,8 @@ func (s *stripe) write(kind byte, w Write, hash, seq uint32, views []uint32) {
 	}
 	grown, room := s.hashed.add(hash, rowID(len(rows.latest))), cap(rows.latest)
 	rows.latest = append(rows.latest, s.newVersion(0, seq, flags, w.Key, w.Value))
-	if grown += (cap(rows.latest) - room) * refSize; grown > 0 {
+	rows.slices = append(rows.slices, uint16(bytesAt(w.Key, 1)>>16))
+	if grown += (cap(rows.latest) - room) * listedRowSize; grown > 0 {
 		s.size.Add(int64(grown))
 	}
 }
