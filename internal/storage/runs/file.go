@@ -104,11 +104,7 @@ func (f *file) root() (*page, error) {
 }
 
 func (f *file) filter(root *page, section int) (*page, error) {
-	in := &root.below[section].filter
-	if p := in.Load(); p != nil && p.used.Load() {
-		return p, nil // without a look at the entry, which would be one more cache miss
-	}
-	return f.cached(in, root.entries[section].filter(), plainPage)
+	return f.cached(&root.below[section].filter, root.entries[section].filter(), plainPage)
 }
 
 func (f *file) whole() *piece { return &piece{f.bounds, f, f.size} }

@@ -2,8 +2,102 @@ package runs
 
 import (
 	"bytes"
+	"slices"
 	"sync"
 )
+
+// A probe is the look for a key in one run.
+type probe struct {
+	file    *file
+	section search // of its root
+	filter  *page  // nil if that is not cached
+}
+
+// get takes each step for all runs before the next, since a step is mostly a cache miss, and the processor can
+// have many under way. It says that a key is absent only on the word of pages that have passed their checksums.
+func (st stack) get(key []byte, wait func()) ([]byte, Presence, error) {
+	probes, unread := st.probes(make([]probe, 0, 24), key, wait)
+	findSections(probes, key)
+	hash := keyHash{key: key}
+	warmFilters(probes, &hash)
+	for i := range probes {
+		p := &probes[i]
+		root, section := p.section.page, p.section.low
+		if p.filter == nil || !p.filter.used.Load() {
+			if p.filter == nil {
+				wait()
+			}
+			var err error
+			if p.filter, err = p.file.filter(root, section); err != nil {
+				return nil, Absent, err
+			}
+		}
+		if mayHave(p.filter.data, hash.under(p.file.seed)) {
+			wait()
+			if value, is, err := p.file.get(root, section, key); is != Absent || err != nil {
+				return value, is, err
+			}
+		}
+	}
+	return nil, Absent, unread
+}
+
+// probes appends one for each run that has a piece for the key, from the newest on. The error is of the run below those.
+func (st stack) probes(probes []probe, key []byte, wait func()) ([]probe, error) {
+	for _, r := range slices.Backward(st) {
+		i := r.find(key)
+		if i == len(r.pieces) || bytes.Compare(r.pieces[i].Start, key) > 0 {
+			continue
+		}
+		f := r.pieces[i].file
+		if f.rootPage.Load() == nil {
+			wait()
+		}
+		root, err := f.root()
+		if err != nil {
+			return probes, err
+		}
+		probes = append(probes, probe{file: f, section: root.search(key)})
+	}
+	return probes, nil
+}
+
+// findSections takes all searches to their ends. Nobody needs the result, which keeps the reads that warm the cache.
+//
+//go:noinline
+func findSections(probes []probe, key []byte) (sum byte) {
+	for open := true; open; {
+		open = false
+		for i := range probes {
+			if s := &probes[i].section; !s.done() {
+				sum += s.warm()
+			}
+		}
+		for i := range probes {
+			if s := &probes[i].section; !s.done() {
+				s.step(key)
+				open = true
+			}
+		}
+	}
+	return sum
+}
+
+// warmFilters finds those that are cached, and reads the key's line in each.
+//
+//go:noinline
+func warmFilters(probes []probe, hash *keyHash) (sum byte) {
+	for i := range probes {
+		p := &probes[i]
+		p.filter = p.section.page.below[p.section.low].filter.Load()
+	}
+	for i := range probes {
+		if p := &probes[i]; p.filter != nil {
+			sum += lineOf(p.filter.data, hash.under(p.file.seed))[0]
+		}
+	}
+	return sum
+}
 
 // spareBlocks are for lookups, and never hold a large value.
 var spareBlocks = sync.Pool{New: func() any { return new(pageBuffer) }}

@@ -115,19 +115,45 @@ func (p *page) key(i int) []byte { return p.data[p.entries[i].keyAt:p.entries[i]
 
 // find is the index of the first entry whose last key is at least that one.
 func (p *page) find(key []byte) int {
+	s := p.search(key)
+	for !s.done() {
+		s.step(key)
+	}
+	return s.low
+}
+
+// A search is [page.find], a step at a time. The entry is one from low to high.
+type search struct {
+	page      *page
+	head      uint64
+	low, high int
+}
+
+func (p *page) search(key []byte) search {
 	rest, shares := bytes.CutPrefix(key, p.prefix)
 	if !shares && bytes.Compare(key, p.prefix) < 0 {
-		return 0
+		return search{page: p}
 	} else if !shares {
-		return len(p.heads)
+		return search{page: p, low: len(p.heads), high: len(p.heads)}
 	}
-	head, low, high := headOf(rest), 0, len(p.heads)
-	for low < high {
-		if i := (low + high) / 2; p.heads[i] < head || p.heads[i] == head && bytes.Compare(p.key(i), key) < 0 {
-			low = i + 1
-		} else {
-			high = i
-		}
+	return search{p, headOf(rest), 0, len(p.heads)}
+}
+
+func (s *search) done() bool { return s.low >= s.high }
+
+// warm reads what the next step will.
+func (s *search) warm() byte {
+	if i := (s.low + s.high) / 2; s.page.heads[i] == s.head {
+		return s.page.data[s.page.entries[i].keyAt]
 	}
-	return low
+	return 0
+}
+
+func (s *search) step(key []byte) {
+	p, i := s.page, (s.low+s.high)/2
+	if p.heads[i] < s.head || p.heads[i] == s.head && bytes.Compare(p.key(i), key) < 0 {
+		s.low = i + 1
+	} else {
+		s.high = i
+	}
 }

@@ -159,7 +159,7 @@ func (sv *sieve) hidden(r row) (bool, error) {
 	if replaced := above.valid() && bytes.Equal(above.top().key, r.key); replaced || above.err != nil || !r.deleted || sv.beneath {
 		return replaced, above.err
 	}
-	_, under, err := sv.older.get(r.key)
+	_, under, err := sv.older.get(r.key, atOnce)
 	return under != Present && err == nil, err
 }
 

@@ -76,7 +76,14 @@ const (
 )
 
 // Get returns a row's value, which the caller may keep but not change.
-func (v *View) Get(key []byte) ([]byte, Presence, error) { return v.kinds[kindOf(key)].get(key) }
+func (v *View) Get(key []byte) ([]byte, Presence, error) { return v.GetAfter(atOnce, key) }
+
+func atOnce() {}
+
+// GetAfter is Get, and calls wait before each read of a file. So it does not if the cached filters rule the key out.
+func (v *View) GetAfter(wait func(), key []byte) ([]byte, Presence, error) {
+	return v.kinds[kindOf(key)].get(key, wait)
+}
 
 // Files gives the size of each file, by its name.
 func (v *View) Files() map[string]int64 {
