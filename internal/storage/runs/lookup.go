@@ -2,8 +2,79 @@ package runs
 
 import (
 	"bytes"
+	"slices"
 	"sync"
+	"time"
 )
+
+// A section is the part of a run that may have a key.
+type section struct {
+	file  *file
+	root  *page
+	index int
+}
+
+func (s section) filterIsCached() bool { return s.root.below[s.index].filter.Load() != nil }
+
+// deviceRead is longer than a read from the kernel's cache takes, and shorter than one from a device.
+const deviceRead = 40 * time.Microsecond
+
+// get finds each run's filter before it looks in any, so that the processor can fetch several at once.
+// It says that a key is absent only on the word of pages that have passed their checksums.
+func (st stack) get(key []byte, wait func()) ([]byte, Presence, error) {
+	sections, unread := st.sections(make([]section, 0, 16), key, wait)
+	hash, prefetched := keyHash{key: key}, false
+	for i, s := range sections {
+		var began time.Time
+		if !s.filterIsCached() {
+			wait()
+			began = time.Now()
+		}
+		filter, err := s.file.filter(s.root, s.index)
+		if err != nil {
+			return nil, Absent, err
+		}
+		if mayHave(filter.data, hash.under(s.file.seed)) {
+			wait()
+			if value, is, err := s.file.get(s.root, s.index, key); is != Absent || err != nil {
+				return value, is, err
+			}
+		} else if !prefetched && !began.IsZero() && time.Since(began) > deviceRead {
+			prefetchFilters(sections[i+1:])
+			prefetched = true
+		}
+	}
+	return nil, Absent, unread
+}
+
+// sections appends them from the newest run on. The error is of the run below those.
+func (st stack) sections(sections []section, key []byte, wait func()) ([]section, error) {
+	for _, r := range slices.Backward(st) {
+		i := r.find(key)
+		if i == len(r.pieces) || bytes.Compare(r.pieces[i].Start, key) > 0 {
+			continue
+		}
+		f := r.pieces[i].file
+		if f.rootPage.Load() == nil {
+			wait()
+		}
+		root, err := f.root()
+		if err != nil {
+			return sections, err
+		}
+		sections = append(sections, section{f, root, root.find(key)})
+	}
+	return sections, nil
+}
+
+// prefetchFilters has the device read them side by side. A new id of an old actor needs every one.
+func prefetchFilters(sections []section) {
+	for _, s := range sections {
+		if !s.filterIsCached() {
+			s.file.prefetch(s.root.entries[s.index].filter())
+		}
+	}
+}
 
 // spareBlocks are for lookups, and never hold a large value.
 var spareBlocks = sync.Pool{New: func() any { return new(pageBuffer) }}

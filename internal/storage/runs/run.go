@@ -70,47 +70,6 @@ func (r *run) without(s Span) *run {
 // A stack is runs of one kind, from the oldest on. None is empty.
 type stack []*run
 
-// get finds each run's filter before it looks in any, so that the processor can fetch several at once.
-// It says that a key is absent only on the word of pages that have passed their checksums.
-func (st stack) get(key []byte, wait func()) ([]byte, Presence, error) {
-	type section struct {
-		file  *file
-		root  *page
-		index int
-	}
-	sections := make([]section, 0, 16)
-	var unread error // of the run below those
-	for _, r := range slices.Backward(st) {
-		if i := r.find(key); i < len(r.pieces) && bytes.Compare(r.pieces[i].Start, key) <= 0 {
-			if r.pieces[i].file.rootPage.Load() == nil {
-				wait()
-			}
-			root, err := r.pieces[i].file.root()
-			if unread = err; err != nil {
-				break
-			}
-			sections = append(sections, section{r.pieces[i].file, root, root.find(key)})
-		}
-	}
-	hash := keyHash{key: key}
-	for _, s := range sections {
-		if s.root.below[s.index].filter.Load() == nil {
-			wait()
-		}
-		filter, err := s.file.filter(s.root, s.index)
-		if err != nil {
-			return nil, Absent, err
-		}
-		if mayHave(filter.data, hash.under(s.file.seed)) {
-			wait()
-			if value, is, err := s.file.get(s.root, s.index, key); is != Absent || err != nil {
-				return value, is, err
-			}
-		}
-	}
-	return nil, Absent, unread
-}
-
 func (st stack) overlapping(s Span) (pieces []*piece) {
 	for _, r := range st {
 		pieces = append(pieces, r.overlapping(s)...)
