@@ -37,8 +37,8 @@ warm)
   done; wait ;;
 cold)
   du -sm $W/gold/1
-  for v in old hash prefetch; do
-    d=c$v$$; clone $d; up $v $W/$d 1 256MiB 0 2
+  for v in ${VARIANTS:-old hash prefetch}; do
+    d=c$v$$; clone $d; up $v $W/$d 1 ${MEMORY:-256MiB} 0 2
     pin 12 python3 -c "
 import os,glob,time
 while True:
@@ -47,8 +47,8 @@ while True:
   try: d=os.open(f,0);os.posix_fadvise(d,0,0,4);os.close(d)
   except OSError: pass" &
     drop=$!; sleep 2
-    load aged-$v 6-8 --distribution uniform --keys 1000 --stored $AGED --cold 100 --warmup 2s --duration ${C}s
-    [ $v = hash ] || load cold-$v 6-8 --distribution uniform --keys 500000 --stored $ST --cold 10 --warmup 2s --duration ${C}s
+    [ -n "$NOAGED" ] || load aged-$v 6-8 --distribution uniform --keys 1000 --stored $AGED --cold 100 --warmup 2s --duration ${C}s
+    [ $v = hash ] || load cold-$v 6-8 --distribution uniform --keys 500000 --stored $ST --cold 10 --warmup ${WARM:-2}s --duration ${C}s
     kill $drop; down; rm -rf $W/$d
   done ;;
 esac

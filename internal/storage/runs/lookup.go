@@ -68,9 +68,10 @@ func (st stack) sections(sections []section, key []byte, wait func()) ([]section
 }
 
 // prefetchFilters has the device read them side by side. A new id of an old actor needs every one.
+// A row of [Config.Mutable] is usually there, and the look for it ends at the first run that has it.
 func prefetchFilters(sections []section) {
 	for _, s := range sections {
-		if !s.filterIsCached() {
+		if !s.filterIsCached() && !s.file.store.cfg.mutable(kindOf(s.file.bounds.Start)) {
 			s.file.prefetch(s.root.entries[s.index].filter())
 		}
 	}
