@@ -35,8 +35,9 @@ type App struct {
 	// One that has the name of a flag of theirs stops the program.
 	Flags *flag.FlagSet
 	// Setup, if set, runs in each node's process once the flags are parsed. It
-	// may change the node, which starts next. It also runs in a node's sandbox, if that
-	// ever needs one, and for "schema check". It should then open no port: see [Sandboxed].
+	// may change the node, which starts next. It also runs in each worker that a node starts after
+	// crashes, and for "schema check". So it must load the same each time, and leave ports
+	// and work in the background to [Node.Start].
 	Setup func(*Node) error
 }
 
@@ -104,7 +105,7 @@ func settle(cmd *cobra.Command) error {
 // program is what a node would run. Its services are known only once Setup has run.
 func (a App) program(worker string) (commands.Program, error) {
 	n := Node{Types: a.Types, Worker: worker, Log: slog.Default()}
-	if sandboxed = true; a.Setup != nil {
+	if a.Setup != nil {
 		if err := a.Setup(&n); err != nil {
 			return commands.Program{}, err
 		}

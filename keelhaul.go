@@ -26,24 +26,17 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/env"
 	"github.com/keelhaul/keelhaul/internal/host/invoke"
-	"github.com/keelhaul/keelhaul/internal/host/sandbox"
 	"github.com/keelhaul/keelhaul/internal/journal"
 	"github.com/keelhaul/keelhaul/internal/node"
 	"github.com/keelhaul/keelhaul/internal/node/commands"
+	"github.com/keelhaul/keelhaul/internal/node/crashreport"
 	"github.com/keelhaul/keelhaul/internal/node/process"
 	"github.com/keelhaul/keelhaul/internal/node/program"
+	"github.com/keelhaul/keelhaul/internal/worker/goworker"
 )
 
 // Main runs the command line of a program with these actor types, and exits.
 func Main(types ...actor.Definition) { App{Types: types}.Main() }
-
-// Sandboxed reports whether this process is no node, but a sandbox that one has started
-// to rehearse suspect handlers and providers: see [Node.Isolate]. It must not take the node's
-// ports or files, or start work of its own. Nothing that a handler returns there is used.
-// It is also true during "schema check", which runs [App.Setup] only to learn the program's types.
-func Sandboxed() bool { return sandboxed }
-
-var sandboxed = sandbox.IsChild()
 
 // Node is one member of a cluster. Its fields are the flags of "serve".
 type Node struct {
@@ -112,15 +105,24 @@ type Node struct {
 	OTLP        string
 	TraceSample float64
 
-	// Isolate lets the node start this program again, with the same arguments, as a sandbox
-	// for code that is suspected of having crashed it. In that process Run serves the node's
-	// calls and then exits. So whatever the program does before Run must be harmless to do
-	// twice, or be left out if [Sandboxed]. [Main] and [App] set it. The node also
-	// takes over [runtime/debug.SetCrashOutput] and, until Run returns, descriptor 2, since Go's report of a crash has
-	// messages' fields. The next start prints it without them. [os.Stderr] works as before.
+	// Start, if set, is for what only the node's own process may do, such as to open a port or to begin work in the
+	// background. Run calls it before the node starts, and never in a worker. Its context is that of Run.
+	// No handler or provider may depend on it.
+	Start func(context.Context) error
+
+	// Isolate lets the node start this program again, with the same arguments, as a worker. After crashes the
+	// handlers and providers run there, and what they return is saved. In that process Run serves the node's calls and
+	// then exits. So whatever the program does before Run must be harmless to do twice, and come out the same.
+	// [Main] and [App] set it. The node also takes over [runtime/debug.SetCrashOutput] and, until Run returns,
+	// descriptor 2, since Go's report of a crash has messages' fields. The next start prints it without them.
+	// [os.Stderr] works as before.
 	//
-	// Without it, a message that was running at three deaths is held back, for longer after each.
+	// Without it, a message that ends the process does so each time that it is tried.
 	Isolate bool
+	// AlwaysInWorkers has them run there from the start, so that no crash ends the node. It needs Isolate.
+	// It is off because a turn then costs more, and a busy actor is slower. Turn it on to try a program's
+	// set-up, or if its handlers often crash. See journal/decisions/530-go-in-workers-after-a-crash.md.
+	AlwaysInWorkers bool
 
 	// Log defaults to [slog.Default].
 	Log *slog.Logger
@@ -146,8 +148,11 @@ func (n Node) Run(ctx context.Context) error {
 	} else if v > journal.Version {
 		return fmt.Errorf("--cluster-version can be %d at most for this program", journal.Version)
 	}
+	if n.AlwaysInWorkers && !n.Isolate {
+		return errors.New("AlwaysInWorkers needs Isolate")
+	}
 	code := commands.Program{Types: n.Types, Services: n.Services, Worker: n.Worker}
-	types, services, err := code.InGo()
+	_, _, err := code.InGo()
 	if err != nil {
 		return err
 	}
@@ -169,8 +174,13 @@ func (n Node) Run(ctx context.Context) error {
 	}
 	e := env.System(n.Log.With("node", n.Name))
 	e.Files = env.ProcessFileLimit()
-	if Sandboxed() {
-		sandbox.Main(invoke.Program{Types: types, Services: services}, e.Rand, process.SandboxMemory(n.Memory))
+	if goworker.IsChild() {
+		return serveAsWorker(code, e, n.Memory)
+	}
+	if n.Start != nil {
+		if err := n.Start(ctx); err != nil {
+			return err
+		}
 	}
 	running, err := code.Start(ctx, commands.WorkerLimits{Count: n.Workers, Memory: n.WorkerMemory, TurnTimeout: n.TurnTimeout}, e.Log)
 	if err != nil {
@@ -186,15 +196,18 @@ func (n Node) Run(ctx context.Context) error {
 	default:
 		e.Log.Warn("this node has no page in --run-dir, so each restart counts as a reboot", "err", err)
 	}
-	var launch sandbox.Launch
+	var launch goworker.Launch
 	if n.Isolate {
 		spool := ""
 		if page != "" {
 			spool = page + env.StderrSuffix
 		}
-		keepCrash, giveBack := sandbox.BorrowStderr(spool)
+		keepCrash, giveBack := crashreport.BorrowStderr(spool)
 		defer giveBack()
-		launch, e.KeepCrash = sandbox.Self, keepCrash
+		e.KeepCrash = keepCrash
+	}
+	if n.Isolate && len(n.Types)+len(n.Services) > 0 {
+		launch = goworker.Self(running.Manifest)
 	}
 	if e.Generation, err = env.OpenGeneration(env.VMClock); e.Generation != nil {
 		e.Log.Info("the hypervisor will tell this node if its machine is restored from a snapshot")
@@ -203,7 +216,8 @@ func (n Node) Run(ctx context.Context) error {
 	}
 	err = node.Run(ctx, node.Config{
 		Env: e, Types: running.Types, Services: running.Services, Trouble: running.Trouble,
-		Sandbox: launch, Executable: sandbox.SelfDigest() ^ running.Code, Cores: runtime.GOMAXPROCS(0),
+		GoWorker: launch, AlwaysInWorkers: n.AlwaysInWorkers,
+		Executable: goworker.SelfDigest() ^ running.Code, Cores: runtime.GOMAXPROCS(0),
 		Name: n.Name, Data: n.Data, Page: page, Machine: n.Machine, Zone: n.Zone,
 		Listen: n.Listen, Advertise: n.Advertise, HTTP: n.HTTP, URL: n.URL, Join: n.Join,
 		Keys: n.Keys, APIHosts: n.APIHosts, Profiler: n.Profiler,
@@ -212,4 +226,17 @@ func (n Node) Run(ctx context.Context) error {
 		RepairAfter: n.RepairAfter, TurnTimeout: n.TurnTimeout, StopDelay: n.StopDelay, ClusterVersion: n.ClusterVersion,
 	})
 	return code.Reworded(err)
+}
+
+// serveAsWorker returns only if it cannot begin.
+func serveAsWorker(code commands.Program, e env.Env, memory int64) error {
+	manifest, err := goworker.Given()
+	if err != nil {
+		return err
+	}
+	types, services, err := code.ForGoWorker(manifest)
+	if err == nil {
+		goworker.Main(invoke.Program{Types: types, Services: services}, e.Rand, process.GoWorkerMemory(memory))
+	}
+	return err
 }

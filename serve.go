@@ -12,6 +12,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/node/program"
 	"github.com/keelhaul/keelhaul/internal/ops/dev"
 	"github.com/keelhaul/keelhaul/internal/worker"
+	"github.com/keelhaul/keelhaul/internal/worker/goworker"
 )
 
 // serveCommand also returns the error with which the command will end at once, if the program has one of its flags.
@@ -36,7 +37,7 @@ a crash, or with an empty or outdated data folder, use the same command line.`,
 			}
 			ctx, cancel := context.WithCancel(cmd.Context())
 			defer cancel()
-			if !Sandboxed() {
+			if !goworker.IsChild() {
 				dev.OnOrphaned(cancel)
 			}
 			n.Log = logs.Logger()
@@ -72,6 +73,8 @@ a crash, or with an empty or outdated data folder, use the same command line.`,
 	flags.IntVar(&n.Workers, "workers", 0, "how many of those take turns at once (default: one for each four cores, up to 8)")
 	flags.Var((*process.ByteSize)(&n.WorkerMemory), "worker-memory", "above this a worker is replaced, and at twice this killed")
 	flags.Lookup("worker-memory").DefValue = new(process.ByteSize(worker.DefaultMemory)).String()
+	flags.BoolVar(&n.AlwaysInWorkers, "always-in-workers", false,
+		"run Go's handlers in a child process from the start, and not only after crashes; slower")
 	flags.DurationVar(&n.StopDelay, "stop-delay", 0, "how long a stopping node fails /readyz and still serves, so that a load balancer drops it first")
 	flags.Uint32Var(&n.ClusterVersion, "cluster-version", 0, "hold the cluster at this `version`, so that an upgrade can be rolled back")
 	flags.StringVar(&n.Profiler, "pprof", "", "`IP:PORT` for Go's profiler, at /debug/pprof/profile, /heap and so on; with --keys, for admins only")

@@ -9,7 +9,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/base/limits"
 	"github.com/keelhaul/keelhaul/internal/host/invoke"
-	"github.com/keelhaul/keelhaul/internal/host/quarantine"
 	"github.com/keelhaul/keelhaul/internal/journal"
 )
 
@@ -68,9 +67,9 @@ func (h *Host) Items(ctx context.Context, a ident.Actor, collection, after strin
 	} else if typ == nil || typ.Collections[collection] == nil {
 		return api.Items{}, h.errOutdated(a, fmt.Errorf("it has no collection %q: %w", collection, app.ErrNewer))
 	}
-	call := &quarantine.Call{
-		Call:   invoke.Call{Code: invoke.Code{Role: invoke.ViewItems, Name: typ.Name, Part: collection}, Input: app.Input{Actor: a}},
-		Number: uint64(page.Position),
+	call := &invoke.Call{
+		Code:  invoke.Code{Role: invoke.ViewItems, Name: typ.Name, Part: collection},
+		Input: app.Input{Actor: a},
 	}
 	for _, item := range page.Items {
 		call.Items = append(call.Items, app.Row{Name: item.Key, Value: item.Value})

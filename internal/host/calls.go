@@ -12,7 +12,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/base/wake"
 	"github.com/keelhaul/keelhaul/internal/host/invoke"
-	"github.com/keelhaul/keelhaul/internal/host/quarantine"
 	"github.com/keelhaul/keelhaul/internal/journal"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 )
@@ -292,9 +291,9 @@ func (sh *shard) try(s service, actor ident.Actor, timer string, call *pb.Timer,
 		}
 		// A provider that ignores its context is abandoned, or it would keep the slot for ever.
 		var r invoke.Return
-		r, found.err = sh.Quarantine.Await(ctx, &quarantine.Call{
-			Call:   invoke.Call{Code: invoke.Code{Role: invoke.Provider, Name: call.Service}, Input: app.Input{Actor: actor, Body: call.Request}, Key: key},
-			Source: key, Crashed: crashed,
+		r, found.err = sh.Guard.Await(ctx, &invoke.Call{
+			Code:  invoke.Code{Role: invoke.Provider, Name: call.Service},
+			Input: app.Input{Actor: actor, Body: call.Request}, Key: key, Crashed: crashed,
 		}, s.Timeout+sh.TurnTimeout)
 		found.untried = invoke.Is(found.err, invoke.BadRequest) || invoke.Is(found.err, invoke.Held)
 		found.result = r.Result

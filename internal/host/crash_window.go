@@ -8,11 +8,11 @@ import (
 	"time"
 )
 
-// minCrashWindow is as many as the sandbox repeats at a time after a crash.
+// minCrashWindow is as many as a pool of workers repeats at a time after a crash.
 const minCrashWindow = 2
 
 // crashWindow limits how many messages that were parked for a crash a node retries at once. Each that crashes again costs
-// a start of the program, so a crowd of them would queue in the sandbox, each in a turn for which its actor's sound
+// a start of the program, so a crowd of them would queue in that pool, each in a turn for which its actor's sound
 // messages wait. Here they hold up nothing. Like TCP's slow start, the window grows with each retry that does not
 // crash, so that it doubles in each round after a fix.
 type crashWindow struct {

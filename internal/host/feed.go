@@ -13,8 +13,8 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/base/limits"
+	"github.com/keelhaul/keelhaul/internal/host/guard"
 	"github.com/keelhaul/keelhaul/internal/host/invoke"
-	"github.com/keelhaul/keelhaul/internal/host/quarantine"
 	"github.com/keelhaul/keelhaul/internal/journal"
 )
 
@@ -184,7 +184,7 @@ func (f *Feeds) makePage(ctx context.Context, slice ident.Slice, from uint64, fi
 	if deadline, ok := ctx.Deadline(); ok {
 		p.due = time.Now().Add(time.Until(deadline) / 2)
 	}
-	unfinished, err := h.Quarantine.AwaitSeries(h.TurnTimeout, func(calls *quarantine.Series) error {
+	unfinished, err := h.Guard.AwaitSeries(h.TurnTimeout, func(calls *guard.Series) error {
 		p.calls = calls
 		return fill(p)
 	})
@@ -205,7 +205,7 @@ func (f *Feeds) makePage(ctx context.Context, slice ident.Slice, from uint64, fi
 // feedPage is records on their way to a reader.
 type feedPage struct {
 	*shard
-	calls *quarantine.Series // that show its states
+	calls *guard.Series // that show its states
 	text  []byte
 	count int
 	pace  feedPace
@@ -261,9 +261,9 @@ func (p *feedPage) withState(ctx context.Context, a ident.Actor) (api.FeedActor,
 	if err != nil {
 		return api.FeedActor{}, err
 	}
-	shown, err := p.calls.Run(p.quit, &quarantine.Call{
-		Call:   invoke.Call{Code: invoke.Code{Role: invoke.View, Name: a.Type}, Input: app.Input{Actor: a, State: state}},
-		Number: uint64(position),
+	shown, err := p.calls.Run(p.quit, &invoke.Call{
+		Code:  invoke.Code{Role: invoke.View, Name: a.Type},
+		Input: app.Input{Actor: a, State: state},
 	})
 	p.views[a.Type].note(len(state.Data), len(shown.Output.Reply))
 	shown, err = p.checkView(a, "state", shown, err)

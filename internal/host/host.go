@@ -33,8 +33,8 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/env"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/base/limits"
+	"github.com/keelhaul/keelhaul/internal/host/guard"
 	"github.com/keelhaul/keelhaul/internal/host/invoke"
-	"github.com/keelhaul/keelhaul/internal/host/quarantine"
 	"github.com/keelhaul/keelhaul/internal/journal"
 	"github.com/keelhaul/keelhaul/internal/ops/outcomes"
 	"github.com/keelhaul/keelhaul/internal/ops/tracing"
@@ -57,9 +57,9 @@ type Config struct {
 	Name     string
 	Types    app.Registry
 	Services app.Services
-	// Quarantine runs their code. By default it has no sandbox, and remembers no death.
-	Quarantine *quarantine.Quarantine
-	DB         disk.Reader
+	// Guard runs their code. By default it has no workers, and remembers no death.
+	Guard *guard.Guard
+	DB    disk.Reader
 	// TokenFloor, unless nil, is the least token of a new fence.
 	TokenFloor func() ident.Token
 	Retention  func() time.Duration // as the cluster was founded
@@ -212,8 +212,8 @@ func New(c Config) *Host {
 	if c.RoomFor == nil {
 		c.RoomFor = func(ident.Shard) Room { return Room{} }
 	}
-	if c.Quarantine == nil {
-		c.Quarantine = quarantine.Open(quarantine.Config{Env: c.Env, Program: invoke.Program{Types: c.Types, Services: c.Services}})
+	if c.Guard == nil {
+		c.Guard = guard.Open(guard.Config{Env: c.Env, Program: invoke.Program{Types: c.Types, Services: c.Services}})
 	}
 	h := &Host{
 		Config: c, services: map[string]service{},
@@ -236,7 +236,7 @@ func New(c Config) *Host {
 		h.services[name] = newService(s, forCalls)
 	}
 	h.IndexChecker = journal.NewIndexChecker(journal.IndexCheckerConfig{
-		DB: c.DB, Queue: c.Queue, Indexes: c.Types.Indexes(), Program: c.Quarantine.Executable(), Index: h.index,
+		DB: c.DB, Queue: c.Queue, Indexes: c.Types.Indexes(), Program: c.Guard.Executable(), Index: h.index,
 	})
 	h.quit, h.stop = context.WithCancel(context.Background())
 	h.workers.idle = make(chan task)
@@ -271,12 +271,13 @@ func (h *Host) Lead(log journal.Log) {
 	defer h.leads.Done()
 
 	say := h.Env.Log.With("shard", log.Descriptor().Shard)
+	polled := h.Guard.Poll(log.Context(), log.Descriptor().Voters())
 	for {
 		desc := log.Descriptor() // once, since it takes Raft's lock, and each turn asks for the hold
 		session, err := journal.Fence(h.quit, journal.Config{
 			Log: log, DB: h.DB, Node: h.Name, Retention: h.Retention(), Queue: h.Queue, Fail: h.Fail, Reads: h.reads,
 			Indexes: h.Types.Indexes(), Keeping: h.Types.Keeping(), Feeds: fedTypes(h.Types), FeedBudget: func() int64 { return h.shardBudget() / feedTailPart },
-			Program: h.Quarantine.Executable(), ClusterVersion: h.ClusterVersion, TokenFloor: h.TokenFloor, KeysByScope: h.Lineage().KeysByScope(),
+			Program: h.Guard.Executable(), ClusterVersion: h.ClusterVersion, TokenFloor: h.TokenFloor, KeysByScope: h.Lineage().KeysByScope(),
 			Lineage: h.Lineage(), CallHold: func() journal.CallHold { return h.CallHold(desc) },
 			Checker: h.IndexChecker,
 			RetentionNow: func() time.Duration {
@@ -290,6 +291,7 @@ func (h *Host) Lead(log journal.Log) {
 		}
 		say.Debug("hosting", "token", session.Token())
 		h.metrics.fences.Inc()
+		<-polled
 		h.serve(session)
 		if log.Context().Err() != nil || h.quit.Err() != nil {
 			return

@@ -14,7 +14,7 @@ import (
 const hungRest = 15 * time.Second
 
 // hung has the messages whose handlers were abandoned and have not returned. Their retries
-// are rehearsed in the sandbox, so that they cost no more goroutines, and only now and then, so that
+// go to a worker process, so that they cost no more goroutines, and only now and then, so that
 // they do not take all of their actor's time. It says nothing about any other message.
 type hung struct {
 	any atomic.Bool
@@ -40,7 +40,7 @@ func (j *job) hungKey() hungKey {
 	return hungKey{cmp.Or(j.id, j.from, j.timer), max(j.number, uint64(j.setAt)), j.fingerprint()}
 }
 
-// count is told +1 of a run that is abandoned, -1 if it returns, and 0 of an overrun in the sandbox.
+// count is told +1 of a run that is abandoned, -1 if it returns, and 0 of an overrun in a worker process.
 func (s *hung) count(a ident.Actor, j *job, delta int, inBody bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -11,7 +11,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/host/invoke"
-	"github.com/keelhaul/keelhaul/internal/host/quarantine"
 	"github.com/keelhaul/keelhaul/internal/journal"
 )
 
@@ -21,8 +20,8 @@ func (s *sweeper) rewrite(a ident.Actor, row string, old journal.Value) (app.Sta
 	if !(invoke.Program{Types: s.Types, Services: s.Services}).CanRewrite(code) {
 		return app.State{}, fmt.Errorf("the program on %s has no %s in %s", s.Name, old.Place, old.Holder)
 	}
-	call := &quarantine.Call{Call: invoke.Call{Code: code, Input: app.Input{Actor: a, State: old.State}}, Source: row}
-	r, err := s.Quarantine.Await(ctx, call, s.TurnTimeout*time.Duration(1+len(old.Data)/slowestReading))
+	call := &invoke.Call{Code: code, Input: app.Input{Actor: a, State: old.State}}
+	r, err := s.Guard.Await(ctx, call, s.TurnTimeout*time.Duration(1+len(old.Data)/slowestReading))
 	switch fresh := r.Output.State; {
 	case ctx.Err() != nil:
 		return fresh, journal.ErrEnded

@@ -24,7 +24,7 @@ import (
 // overruns, is missing or says "not yet". A full mailbox or a lost shard never reaches a handler.
 // And the count lives in one session's memory, so a failover starts it again.
 // A starved machine can make a sound handler overrun, so overruns are tolerated for longer.
-// A crash has been repeated already, in a sandbox of its own, and parks at once.
+// A crash has been repeated already, in a worker of its own, and parks at once.
 const (
 	parkStrikes   = 5
 	parkSlowAfter = 2 * time.Minute // from the first strike, in place of ParkAfter
@@ -156,9 +156,6 @@ func (a *activation) turnAway(j *job, why error) {
 		p.Tries++
 	}
 	p.Record.Node, p.Record.Reason, p.Crash = sh.Name, failure.Detail, cmp.Or(j.crash, p.Crash)
-	if own := sh.Quarantine.Executable(); j.crash != "" && j.service != "" && j.result == nil && !slices.Contains(p.CrashedIn, own) {
-		p.CrashedIn = append(p.CrashedIn, own)
-	}
 	first := j.parked == nil
 	switch err := a.park(j, p, func() { sh.answer(j, api.Ack{}, why) }); {
 	case err == errNoRoom || err == errNoRoomForMail:
@@ -238,8 +235,6 @@ func (a *activation) screenOrder(j *job) (owed bool, err error) {
 		return false, a.noteRetry(j)
 	case call && a.shard.awaitRetry(j):
 		return false, nil
-	case call && !j.order.skip && slices.Contains(p.CrashedIn, a.shard.Quarantine.Executable()):
-		return false, j.providerFailed(errCrashesThis)
 	case call && !j.order.skip:
 		a.shard.retryCall(j)
 		return false, nil

@@ -2,7 +2,6 @@ package host
 
 import (
 	"context"
-	"errors"
 
 	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/base/api"
@@ -29,8 +28,6 @@ type callRetry struct {
 }
 
 var errCalledOff = api.Errorf(api.CodeUnavailable, "the call was not tried, since it was about to be skipped or cancelled; see whether it is still parked")
-
-var errCrashesThis = errors.New("it has crashed this executable, and is not tried again until another is deployed; see the log of the node that died")
 
 var errCallsHeld = api.Errorf(api.CodeConflict, "the call was not tried, since its service's calls are held; see `keelhaul calls`")
 

@@ -12,7 +12,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/base/limits"
 	"github.com/keelhaul/keelhaul/internal/host/invoke"
-	"github.com/keelhaul/keelhaul/internal/host/quarantine"
 	"github.com/keelhaul/keelhaul/internal/journal"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 	"github.com/keelhaul/keelhaul/internal/replication"
@@ -67,9 +66,9 @@ func (r *stateRead) perform(w *worker) bool {
 		r.answer(api.State{}, err)
 		return true
 	}
-	w.call = quarantine.Call{
-		Call:   invoke.Call{Code: invoke.Code{Role: invoke.View, Name: r.actor.Type}, Input: app.Input{Actor: r.actor, State: state}},
-		Number: uint64(position),
+	w.call = invoke.Call{
+		Code:  invoke.Code{Role: invoke.View, Name: r.actor.Type},
+		Input: app.Input{Actor: r.actor, State: state},
 	}
 	shown, err := w.run(sh, r)
 	if err == errOverran {
@@ -77,7 +76,7 @@ func (r *stateRead) perform(w *worker) bool {
 	}
 	r.views.note(len(state.Data), len(shown.Output.Reply))
 	if err != nil && sh.session.Context().Err() != nil {
-		err = ErrNotHost // a sandbox's call ends with the session
+		err = ErrNotHost // the wait for a worker ends with the session
 	} else {
 		shown, err = sh.checkView(r.actor, "state", shown, err)
 	}
@@ -127,8 +126,8 @@ func (r *stateRead) answer(state api.State, err error) {
 }
 
 // view has the application turn something of an actor's into JSON for a reader.
-func (h *Host) view(c *quarantine.Call, what string) (invoke.Return, error) {
-	shown, err := h.Quarantine.Await(h.quit, c, h.TurnTimeout)
+func (h *Host) view(c *invoke.Call, what string) (invoke.Return, error) {
+	shown, err := h.Guard.Await(h.quit, c, h.TurnTimeout)
 	return h.checkView(c.Input.Actor, what, shown, err)
 }
 

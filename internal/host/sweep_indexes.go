@@ -6,7 +6,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/host/invoke"
-	"github.com/keelhaul/keelhaul/internal/host/quarantine"
 	"github.com/keelhaul/keelhaul/internal/journal"
 )
 
@@ -16,8 +15,8 @@ func (h *Host) index(ctx context.Context, a ident.Actor, position ident.Position
 		return nil, nil
 	}
 	code := invoke.Code{Role: invoke.Indexer, Name: a.Type}
-	call := &quarantine.Call{Call: invoke.Call{Code: code, Input: app.Input{Actor: a, State: state}, Index: only}, Number: uint64(position)}
-	r, err := h.Quarantine.Await(ctx, call, h.TurnTimeout)
+	call := &invoke.Call{Code: code, Input: app.Input{Actor: a, State: state}, Index: only}
+	r, err := h.Guard.Await(ctx, call, h.TurnTimeout)
 	if ctx.Err() != nil {
 		return nil, journal.ErrEnded
 	}

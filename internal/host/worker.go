@@ -1,15 +1,14 @@
 package host
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
 
 	"github.com/keelhaul/keelhaul/internal/base/app"
+	"github.com/keelhaul/keelhaul/internal/host/guard"
 	"github.com/keelhaul/keelhaul/internal/host/invoke"
-	"github.com/keelhaul/keelhaul/internal/host/quarantine"
 )
 
 // maxIdleWorkers are kept, because a new goroutine pays to grow its stack.
@@ -89,7 +88,7 @@ type worker struct {
 	vacate   func() // gives back the call's place among the readers of bodies; may be nil
 
 	// What is running, for the alarm.
-	call  quarantine.Call
+	call  invoke.Call
 	shard *shard
 	owner callOwner
 	stage atomic.Int32
@@ -115,20 +114,19 @@ var errOverran = errors.New("the application overran")
 // run makes w.call. After errOverran, the owner is another goroutine's.
 func (w *worker) run(sh *shard, owner callOwner) (r invoke.Return, err error) {
 	ctx := sh.session.Context()
-	if err = sh.Quarantine.Vet(ctx, &w.call, sh.TurnTimeout); err == nil {
-		err = sh.Quarantine.VetBody(ctx, &w.call, sh.TurnTimeout)
+	j, turn := owner.(*job)
+	if turn {
+		j.refreshTime(&w.call.Input)
 	}
-	if err != nil {
+	if r, err = sh.Guard.Divert(ctx, &w.call, sh.TurnTimeout); err != guard.ErrHere {
 		w.forget()
 		return r, err
-	} else if j, turn := owner.(*job); turn {
+	} else if turn && w.call.Input.BodyRead != nil { // it may have waited for its place
 		j.refreshTime(&w.call.Input)
 	}
 
 	w.stage.Store(beforeBody)
 	w.vacate, w.call.Input.BodyRead = w.call.Input.BodyRead, w.bodyRead
-	note := sh.Quarantine.Note(&w.call)
-	defer note.End()
 	w.shard, w.owner = sh, owner
 	w.alarm.set(sh.TurnTimeout)
 	returned := false
@@ -143,13 +141,13 @@ func (w *worker) run(sh *shard, owner callOwner) (r invoke.Return, err error) {
 			w.forget()
 		}
 	}()
-	r, err = note.Run(ctx)
+	r, err = sh.Guard.Run(ctx, &w.call)
 	returned = true
 	return r, err
 }
 
 // forget keeps an idle worker from holding on to its last call.
-func (w *worker) forget() { w.call, w.shard, w.owner, w.vacate = quarantine.Call{}, nil, nil, nil }
+func (w *worker) forget() { w.call, w.shard, w.owner, w.vacate = invoke.Call{}, nil, nil, nil }
 
 // renewAlarm is an [app.Input]'s Renew.
 func (w *worker) renewAlarm() error {
@@ -175,7 +173,7 @@ func (w *worker) overrun() {
 func (w *worker) countHung(delta int) {
 	w.stage.CompareAndSwap(beforeBody, hungInBody)
 	w.owner.hangs(delta, w.stage.Load() == hungInBody)
-	w.shard.Quarantine.Abandon(&w.call, delta)
+	w.shard.Guard.Abandon(&w.call, delta)
 }
 
 // handle runs a job's handler.
@@ -191,22 +189,19 @@ func (w *worker) handle(a *activation, j *job, in app.Input) (app.Output, error)
 	w.call = j.call(invoke.Code{Role: invoke.Handler, Name: a.typ.Name, Part: j.message}, in)
 	w.call.Hung = hangs
 	r, err := w.run(a.shard, j)
-	if invoke.Is(err, invoke.Overran) { // in a sandbox
+	if invoke.Is(err, invoke.Overran) { // in a worker process
 		j.slow = true
 		a.shard.hung.count(a.actor, j, 0, false)
 	}
-	if invoke.Is(err, invoke.Held) { // kills can hold a sound call, and must not park it at once
+	if invoke.Is(err, invoke.Held) { // which says nothing against the message, and must not park it at once
 		j.slow = true
 	}
 	return r.Output, err
 }
 
 // call is the job as a call into the application.
-func (j *job) call(code invoke.Code, in app.Input) quarantine.Call {
-	return quarantine.Call{
-		Call:   invoke.Call{Code: code, Input: in},
-		Source: cmp.Or(j.id, j.from, j.timer), Number: max(j.number, uint64(j.setAt)), Crashed: j.parked.GetCrash() != "",
-	}
+func (j *job) call(code invoke.Code, in app.Input) invoke.Call {
+	return invoke.Call{Code: code, Input: in, Crashed: j.parked.GetCrash() != ""}
 }
 
 func (j *job) hangs(delta int, inBody bool) { j.to.shard.hung.count(j.to.actor, j, delta, inBody) }

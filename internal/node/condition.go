@@ -147,7 +147,7 @@ func (s *supervisor) review() {
 	s.disk.Fail(table.CheckVersion(s.cfg.ClusterVersion)) // before the store meets an entry that it cannot apply
 	s.disk.SetAlone(len(table.Members) == 1)
 	if !s.active.Load() && s.disk.Trusted() && s.disk.Err() == nil {
-		s.warnPeers()
+		s.guard.Review()
 		s.disk.Fail(s.store.Start())
 		s.active.Store(s.disk.Err() == nil)
 	}
@@ -206,7 +206,7 @@ func (s *supervisor) watchCatchUp(fit, unsure bool) {
 }
 
 func (s *supervisor) watchDisk() {
-	stalled := s.quarantine.Stalled() || s.disk.Stalled()
+	stalled := s.disk.Stalled()
 	switch was := s.stalled.Swap(stalled); {
 	case stalled && !was:
 		s.stallSince = time.Now()

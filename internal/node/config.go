@@ -15,11 +15,11 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/base/env"
 	"github.com/keelhaul/keelhaul/internal/cluster/membership"
-	"github.com/keelhaul/keelhaul/internal/host/sandbox"
 	"github.com/keelhaul/keelhaul/internal/journal"
 	"github.com/keelhaul/keelhaul/internal/replication"
 	"github.com/keelhaul/keelhaul/internal/storage/objects"
 	"github.com/keelhaul/keelhaul/internal/transport/keys"
+	"github.com/keelhaul/keelhaul/internal/worker/goworker"
 )
 
 // Config describes a node. Errors name its fields by their flags.
@@ -29,8 +29,9 @@ type Config struct {
 	Services app.Services
 	// Trouble, if set, says why their workers cannot be run, if that is so. The node then hosts nothing.
 	Trouble func() error
-	// Sandbox, if set, starts a child process that runs their code.
-	Sandbox sandbox.Launch
+	// GoWorker, if set, starts a child process that runs their Go code: after crashes, or with AlwaysInWorkers at all times.
+	GoWorker        goworker.Launch
+	AlwaysInWorkers bool
 	// Executable, unless zero, is a digest that tells this program from its other releases.
 	Executable uint64
 	// Cores, unless zero, is how many endless loops in that code it takes to end the node.

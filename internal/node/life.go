@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -16,15 +15,14 @@ import (
 	"github.com/keelhaul/keelhaul/internal/archive/shipping"
 	"github.com/keelhaul/keelhaul/internal/base/env"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
-	"github.com/keelhaul/keelhaul/internal/base/wake"
 	"github.com/keelhaul/keelhaul/internal/cluster/directory"
 	"github.com/keelhaul/keelhaul/internal/cluster/membership"
 	"github.com/keelhaul/keelhaul/internal/cluster/witness"
 	"github.com/keelhaul/keelhaul/internal/gateway"
 	"github.com/keelhaul/keelhaul/internal/gateway/router"
 	"github.com/keelhaul/keelhaul/internal/host"
+	"github.com/keelhaul/keelhaul/internal/host/guard"
 	"github.com/keelhaul/keelhaul/internal/host/invoke"
-	"github.com/keelhaul/keelhaul/internal/host/quarantine"
 	"github.com/keelhaul/keelhaul/internal/journal"
 	"github.com/keelhaul/keelhaul/internal/ops/outcomes"
 	"github.com/keelhaul/keelhaul/internal/ops/tracing"
@@ -52,7 +50,7 @@ type life struct {
 	directory  *directory.Directory
 	gate       *gate.Gate
 	unreadable *unreadable
-	quarantine *quarantine.Quarantine
+	guard      *guard.Guard
 	host       *host.Host
 	router     *router.Router
 	monitor    *vitals.Monitor
@@ -133,13 +131,14 @@ func begin(cfg Config) (*life, error) {
 	})
 	l.backups = newBackups(l)
 	l.tracer = tracing.New(tracing.Config{Env: e, Collector: cfg.OTLP, Sample: cfg.TraceSample, Node: cfg.Name, Version: cfg.Version})
-	l.quarantine = quarantine.Open(quarantine.Config{
-		Env: e, Program: invoke.Program{Types: cfg.Types, Services: cfg.Services}, File: e.FS.PathJoin(cfg.Data, "quarantine"), Launch: cfg.Sandbox, Cores: cfg.Cores,
-		Executable: cfg.Executable,
+	l.guard = guard.Open(guard.Config{
+		Env: e, Program: invoke.Program{Types: cfg.Types, Services: cfg.Services}, Executable: cfg.Executable,
+		Launch: cfg.GoWorker, Always: cfg.AlwaysInWorkers, Cores: cfg.Cores,
+		Dir: cfg.Data, Self: d.Node(), Shards: l.shardsReplicas, Ask: l.askOfIncidents,
 	})
-	l.quarantine.Listen(l.transport)
+	l.transport.HandleCall(transport.KindQuarantine, l.guard.Answer)
 	l.host = host.New(host.Config{
-		Env: e, Name: cfg.Name, Types: cfg.Types, Services: cfg.Services, Quarantine: l.quarantine, DB: d.DB, Fail: d.Fail, Tracer: l.tracer,
+		Env: e, Name: cfg.Name, Types: cfg.Types, Services: cfg.Services, Guard: l.guard, DB: d.DB, Fail: d.Fail, Tracer: l.tracer,
 		Time:           l.members.Time,
 		TimerTime:      l.members.TimerTime,
 		Lineage:        func() ident.Cluster { return l.directory.Table().Lineage() },
@@ -178,7 +177,6 @@ func begin(cfg Config) (*life, error) {
 		Listed:    l.listed,
 		Roster:    l.roster,
 		Archived:  l.archive.Archived,
-		MayPost:   func(peer ident.Node) bool { return l.quarantine.Warned(l.transport, peer) },
 		Directory: directory.Machine{}, Actors: journal.Machine{Cuts: l.backups.cuts, Checker: l.host.IndexChecker},
 		Unprepared: l.host.IndexChecker.Unprepared, Advisor: l, FitForDirectory: l.sound, OnLead: l.lead, Queue: l.queue,
 		Leased: l.leased, LeaseSpell: l.members.LeaseSpell, LeaseAge: l.members.LeaseAge, LeaseEnding: l.members.LeaseEnding,
@@ -233,8 +231,7 @@ func (l *life) live(ctx context.Context) error {
 	l.chores.Go(func() { l.rest(living) })
 	l.chores.Go(func() { l.watchShards(living) })
 	l.chores.Go(func() { l.watchRoom(living) })
-	l.chores.Go(func() { l.spreadProofs(living) })
-	l.chores.Go(func() { l.spreadHangs(living) })
+	l.chores.Go(func() { l.guard.Keep(living) })
 	l.chores.Go(func() { l.watchReach(living) })
 	l.chores.Go(func() { l.checkIndexes(living) })
 	l.chores.Go(func() { l.host.Outcomes.Keep(living) })
@@ -245,7 +242,7 @@ func (l *life) live(ctx context.Context) error {
 	}()
 	spinning := make(chan error, 1)
 	go func() {
-		spinning <- l.quarantine.AwaitSpinning(living, l.cfg.Cores)
+		spinning <- l.guard.AwaitSpinning(living)
 		stop()
 	}()
 	refused := make(chan error, 1)
@@ -260,7 +257,6 @@ func (l *life) live(ctx context.Context) error {
 		return err
 	}
 	if err := <-spinning; err != nil {
-		l.warnPeers()
 		return err
 	}
 	if err := <-moved; err != nil && ctx.Err() == nil {
@@ -282,33 +278,23 @@ func (l *life) roster() (ids []ident.Node) {
 	return ids
 }
 
-// warnPeers tells the nodes that may host this one's actors which code is suspect.
-func (l *life) warnPeers() {
-	l.quarantine.Warn(l.transport, slices.Sorted(maps.Keys(l.directory.Table().ReplicaPeers(l.self.ID))))
-}
-
-func (l *life) spreadProofs(ctx context.Context) {
-	for {
-		select {
-		case <-l.quarantine.Proved():
-			l.warnPeers()
-		case <-ctx.Done():
-			return
+// shardsReplicas has the replicas of each shard of which this node is one.
+func (l *life) shardsReplicas() (replicas [][]ident.Node) {
+	if table := l.directory.Table(); table != nil {
+		for i := range table.Shards {
+			if nodes := table.Shards[i].Replicas; slices.Contains(nodes, l.self.ID) {
+				replicas = append(replicas, nodes)
+			}
 		}
 	}
+	return replicas
 }
 
-// spreadHangs tells the same nodes which calls have overrun here, at most ten times a second.
-func (l *life) spreadHangs(ctx context.Context) {
-	for {
-		select {
-		case <-l.quarantine.Hung():
-		case <-ctx.Done():
-			return
-		}
-		l.quarantine.TellHangs(l.transport, slices.Sorted(maps.Keys(l.directory.Table().ReplicaPeers(l.self.ID))))
-		wake.After(ctx, 100*time.Millisecond)
-	}
+// incidentsPatience is how long a peer may take to answer, before it is asked again.
+const incidentsPatience = 5 * time.Second
+
+func (l *life) askOfIncidents(peer ident.Node, question []byte, done func([]byte, error)) {
+	l.transport.Go(peer, transport.KindQuarantine, question, time.Now().Add(incidentsPatience), done)
 }
 
 // end stops the parts, those that use another before it.
@@ -330,7 +316,7 @@ func (l *life) end() error {
 		l.store.Close()
 		l.archive.Close()
 		l.host.Close()
-		l.quarantine.Close()
+		l.guard.Close()
 		l.monitor.Close()
 		l.tracer.Close()
 		l.backups.cuts.Close()

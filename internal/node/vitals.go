@@ -38,7 +38,7 @@ func (l *life) newMonitor() *vitals.Monitor {
 		Env: cfg.Env, Transport: l.transport, Host: l.host, Types: types,
 		Status: view.Status, Table: l.directory.Table, Alive: l.alive, Handlers: l.host.Outcomes.Report,
 		Describe: func(r *api.Report) {
-			r.Version, r.Waiting, r.Stalled, r.Crashes = cfg.Version, "", l.stalls.list(), l.quarantine.Crashes()
+			r.Version, r.Waiting, r.Stalled, r.Crashes = cfg.Version, "", l.stalls.list(), l.guard.Crashes()
 			r.Build, r.Archive = cfg.build(), l.archive.Report()
 			l.unreadable.describe(r)
 			r.Overload, r.Undialled = l.queue.Overload(), l.undialled()

@@ -15,7 +15,7 @@ import (
 	"syscall"
 
 	"github.com/keelhaul/keelhaul/internal/base/env"
-	"github.com/keelhaul/keelhaul/internal/host/sandbox"
+	"github.com/keelhaul/keelhaul/internal/node/crashreport"
 )
 
 // Node is one node of a cluster, across all its restarts.
@@ -163,7 +163,7 @@ func (n *Node) ExpectCrash(line string) { n.expected = append(n.expected, line) 
 // Unlogged is the report of a crash that the node's next start will add to its log, if there is one.
 func (n *Node) Unlogged() string {
 	if report, _ := os.ReadFile(n.report()); len(report) > 0 {
-		return sandbox.WithoutArguments(string(report))
+		return crashreport.WithoutArguments(string(report))
 	}
 	return ""
 }

@@ -1,24 +1,21 @@
 // Package fatal lets the handlers of an in-process cluster do what only a real process
-// can: end it. A simulated node is killed, and a simulated sandbox crashes.
+// can: end it. A simulated node is killed, and a simulated worker crashes.
 package fatal
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"net"
-	"runtime/debug"
-	"sync"
 	"sync/atomic"
 
 	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/base/env"
 	"github.com/keelhaul/keelhaul/internal/host/invoke"
-	"github.com/keelhaul/keelhaul/internal/host/sandbox"
 	"github.com/keelhaul/keelhaul/internal/node"
+	"github.com/keelhaul/keelhaul/internal/worker/goworker"
 )
 
-// Report is what a simulated sandbox prints as it dies.
+// Report is what a simulated worker prints as it dies.
 const Report = "fatal error: stack overflow"
 
 type death struct{}
@@ -27,39 +24,21 @@ type death struct{}
 // [Arm] has prepared.
 func Die() { panic(death{}) }
 
-// Arm gives a node a simulated sandbox, and has [Die] call kill when it is not in one.
+// Arm gives a node a simulated worker, and has [Die] call kill when it is not in one.
 // kill must cut the process off from the network and from its mapped files before it
 // returns, and may be called again by other handlers. The Env, Types and Services of cfg must be set.
 func Arm(cfg *node.Config, kill func()) {
 	program, random := invoke.Program{Types: cfg.Types, Services: cfg.Services}, cfg.Env.Rand
 	own := mortal(program, kill)
-	own.Services = mortal(program, reporting(&cfg.Env, kill)).Services
 	cfg.Types, cfg.Services = own.Types, own.Services
-	cfg.Sandbox = func() (sandbox.Process, error) {
+	cfg.GoWorker = func() (goworker.Process, error) {
 		near, far := net.Pipe()
 		p := &process{Conn: near}
-		go sandbox.Serve(far, mortal(program, func() {
+		go goworker.Serve(far, mortal(program, func() {
 			p.died.Store(true)
 			far.Close()
 		}), env.Seeded(random.Uint64(), 0))
 		return p, nil
-	}
-}
-
-// reporting has a death leave Go's report for the node's next process, as a stack overflow does. That is for providers,
-// which no sandbox runs. A handler's death leaves none, so that the sandbox has to find it.
-func reporting(e *env.Env, kill func()) func() {
-	var file []byte
-	e.KeepCrash = func(path string) (last string, err error) {
-		file, _, err = e.Map(path, 64<<10)
-		last = string(bytes.TrimRight(file, "\x00"))
-		clear(file)
-		return last, err
-	}
-	var first sync.Once
-	return func() {
-		first.Do(func() { copy(file, Report+"\n\n"+string(debug.Stack())) })
-		kill()
 	}
 }
 
@@ -72,9 +51,9 @@ func (p *process) Kill() { p.Close() }
 
 func (p *process) Wait() *invoke.Failure {
 	if p.died.Load() {
-		return sandbox.Crash("exit status 2", Report)
+		return goworker.Crash("exit status 2", Report)
 	}
-	return sandbox.Crash("signal: killed", "")
+	return goworker.Crash("signal: killed", "")
 }
 
 // mortal returns a copy of the program in which [Die] calls kill.

@@ -1,7 +1,7 @@
 package poison_test
 
 // Some fatal bugs take two calls at once, as Go's "concurrent map writes" does. Such a handler crashes
-// the shared sandbox, and each call then passes alone. It must stay out of the node all the same.
+// the shared worker, and each call then passes alone. It must stay out of the node all the same.
 
 import (
 	"fmt"

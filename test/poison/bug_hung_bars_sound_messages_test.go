@@ -42,7 +42,7 @@ func TestBugHungBarsSoundMessages(t *testing.T) {
 	memcluster.Run(t, []actor.Definition{purses}, func(t *testing.T, c *memcluster.Cluster) {
 		creditHangsUntil = make(chan struct{})
 		defer close(creditHangsUntil)
-		c.Mortal = true // for the sandbox
+		c.Mortal = true // for its workers
 		c.Found(3, `"shards": 1`)
 		send := func(path, id, body string) (status int, answer string) {
 			request, _ := http.NewRequest(http.MethodPost, c.Nodes[0].URL+"/v1/actors/purse/"+path, strings.NewReader(body))
@@ -61,7 +61,7 @@ func TestBugHungBarsSoundMessages(t *testing.T) {
 
 		time.Sleep(20 * time.Minute)
 		if status, answer := send("other/credit", "e", `{"Cents": 900}`); status != 200 {
-			t.Fatalf("the sandbox does not work: %d %s", status, answer)
+			t.Fatalf("the worker does not work: %d %s", status, answer)
 		}
 		if status, answer := send("acme/credit", "e", `{"Cents": 900}`); status != 200 {
 			t.Errorf("20 minutes later, a sound message got %d %s", status, answer)

@@ -16,11 +16,11 @@ import (
 	"github.com/keelhaul/keelhaul/test/must"
 )
 
-// sandboxes lists the processes other than nodes that run on a cluster's data folders.
-func sandboxes(c *cluster.Cluster) (procs []string) {
+// workers lists the processes other than nodes that run on a cluster's data folders.
+func workers(c *cluster.Cluster) (procs []string) {
 	all, _ := filepath.Glob("/proc/[0-9]*")
 	for _, proc := range all {
-		if isOf(c, proc) && strings.Contains(readText(proc+"/environ"), "KEELHAUL_SANDBOX=") {
+		if isOf(c, proc) && strings.Contains(readText(proc+"/environ"), "_KEELHAUL_GO_WORKER=") {
 			procs = append(procs, proc)
 		}
 	}
@@ -55,7 +55,7 @@ func killAbove(c *cluster.Cluster, bytes int, stop <-chan struct{}) {
 	}
 }
 
-// The load goes to the very handler that is deadly, so it shares the sandbox with the culprit.
+// The load goes to the very handler that is deadly, so it shares a worker with the culprit.
 func TestRealFatalMessageUnderLoadGets500AndLeavesNoChild(t *testing.T) {
 	if testing.Short() {
 		t.Skip("skipped under -short: it runs real processes")
@@ -110,9 +110,9 @@ func TestRealFatalMessageUnderLoadGets500AndLeavesNoChild(t *testing.T) {
 			for _, n := range s.Nodes {
 				n.Kill()
 			}
-			for deadline := time.Now().Add(time.Minute); len(sandboxes(s.Cluster)) > 0; time.Sleep(100 * time.Millisecond) {
+			for deadline := time.Now().Add(time.Minute); len(workers(s.Cluster)) > 0; time.Sleep(100 * time.Millisecond) {
 				if time.Now().After(deadline) {
-					must.Do(t, fmt.Errorf("these have outlived their nodes: %v", sandboxes(s.Cluster)))
+					must.Do(t, fmt.Errorf("these have outlived their nodes: %v", workers(s.Cluster)))
 				}
 			}
 		})

@@ -19,7 +19,7 @@ import (
 	"github.com/keelhaul/keelhaul/test/fatal"
 )
 
-// The test program doubles as a node, and so as its sandbox.
+// The test program doubles as a node, and so as its worker.
 func TestMain(m *testing.M) {
 	if len(os.Args) > 1 && os.Args[1] == "serve" {
 		keelhaul.App{Types: types, Setup: func(n *keelhaul.Node) error {
@@ -68,10 +68,6 @@ func (b Bug) bite() error {
 		panic(unprintable{})
 	case "overflow":
 		return fmt.Errorf("it came back with %d", recurse(0))
-	case "overflow in a node":
-		if !keelhaul.Sandboxed() {
-			return fmt.Errorf("it came back with %d", recurse(0))
-		}
 	case "exit":
 		log.Fatal("the tariff is missing")
 	case "stray panic":

@@ -116,25 +116,11 @@ func parkedAndShown(t *testing.T, crashes map[Bug]realCrash) {
 	}
 }
 
-// The message passes its rehearsal, so only Go's report of the crash can say that it is the culprit.
-func TestRealCrashThatNoSandboxRepeatsIsParked(t *testing.T) { parkedByGosReport(t, "timer") }
-
-func TestRealCrashOfAProviderIsParked(t *testing.T) { parkedByGosReport(t, "call") }
-
-func parkedByGosReport(t *testing.T, by string) {
-	s := supervise(t)
-	s.send(200, message("a", "later", fmt.Sprintf(`{"By": %q, "Bug": "overflow in a node"}`, by)))
-	s.until(func(n *cluster.Node) error {
-		var list api.StuckList
-		if err := n.Get(t.Context(), "/v1/parked", &list); err != nil || len(list.Messages) != 1 {
-			return fmt.Errorf("parked: %v, %v", list, err)
-		}
-		return nil
+func TestRealCrashesOfAProviderAreParkedAndShown(t *testing.T) {
+	parkedAndShown(t, map[Bug]realCrash{
+		"overflow": {"call", "stack overflow", "poison_test.recurse"},
+		"exit":     {"call", "exit status 1", "the tariff is missing"},
 	})
-	s.send(200, message("a", "do", `{}`))
-	if t.Logf("%d deaths", s.deaths); s.deaths > 3 {
-		t.Fail()
-	}
 }
 
 func TestRealEndlessLoopsAreShakenOff(t *testing.T) {
@@ -160,6 +146,8 @@ func TestRealEndlessLoopsAreShakenOff(t *testing.T) {
 
 // The handler has returned by the time that its goroutine panics, but its turn is not saved.
 func TestRealPanicBehindACallKillsNoHostAfterHost(t *testing.T) { panicBehindACall(t, "timer") }
+
+func TestRealPanicBehindAProviderKillsNoHostAfterHost(t *testing.T) { panicBehindACall(t, "call") }
 
 func panicBehindACall(t *testing.T, by string) {
 	if testing.Short() {

@@ -109,7 +109,7 @@ func (w world) supervising(d time.Duration, do func()) (deaths int) {
 }
 
 func TestAFatalMessageIsParkedOnceAMajorityHasDied(t *testing.T) {
-	parkedOnceAMajorityHasDied(t, "timer", "mail")
+	parkedOnceAMajorityHasDied(t, "timer", "mail", "call")
 }
 
 func parkedOnceAMajorityHasDied(t *testing.T, ways ...string) {
@@ -143,27 +143,6 @@ func parkedOnceAMajorityHasDied(t *testing.T, ways ...string) {
 				})
 			})
 		}
-	}
-}
-
-// No sandbox runs a provider. Go's report names the call, and it is not tried again before a deploy.
-func TestACallThatCrashesItsNodeIsParkedOnceAMajorityHasDied(t *testing.T) {
-	for _, nodes := range []int{1, 3, 5} {
-		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
-			play(t, nodes, func(t *testing.T, w world) {
-				deaths := w.supervising(20*time.Second, func() { w.want(200, "")(w.send("a", "1", Later{"call", "die for now", 0})) })
-				w.restartAs(0)
-				deaths += w.Supervise(6 * time.Minute)
-				if parked := w.parked(); deaths < 1 || deaths > nodes/2+1 || len(parked) != 1 || len(w.Nodes[0].Calls().Calls) != 1 {
-					t.Fatalf("%d deaths, and parked: %+v", deaths, parked)
-				}
-				w.want(200, "")(w.send("a", "2", Do{}))
-				w.restartAs(1)
-				if box := w.box("a"); w.Supervise(time.Minute) > 0 || box.Done+box.Replies != 2 || len(w.parked()) > 0 {
-					t.Errorf("once mended: %+v, and parked: %+v", box, w.parked())
-				}
-			})
-		})
 	}
 }
 
@@ -266,7 +245,7 @@ func TestAClientsFatalMessageGets500(t *testing.T) {
 	})
 }
 
-func TestHandlersWorkAsEverInTheSandbox(t *testing.T) {
+func TestHandlersWorkAsEverInAWorker(t *testing.T) {
 	play(t, 1, func(t *testing.T, w world) {
 		w.supervising(time.Minute, func() { w.want(500, "")(w.send("a", "1", Do{"die"})) })
 		for i := 1; i <= 150; i++ { // several pages of rows
@@ -276,8 +255,8 @@ func TestHandlersWorkAsEverInTheSandbox(t *testing.T) {
 		w.want(422, "no")(w.send("a", "refused", Do{"refuse"}))
 		w.want(400, "Bug")(w.send("a", "bad", map[string]int{"Bug": 1}))
 		w.want(500, "Goexit")(w.send("a", "goexit", Do{"goexit"}))
-		w.want(500, "in the sandbox")(w.send("a", "hang", Do{"hang"}))
-		w.want(200, "keelhaul_sandbox_calls_total 155")(w.Nodes[0].Get("/metrics"))
+		w.want(500, "in a worker")(w.send("a", "hang", Do{"hang"}))
+		w.want(200, "keelhaul_worker_calls_total 156")(w.Nodes[0].Get("/metrics"))
 	})
 }
 
@@ -327,7 +306,7 @@ func TestNoNumberOfKillsParksAnInnocentMessage(t *testing.T) {
 			w.Nodes[0].Start()
 		}
 		time.Sleep(5 * time.Second)
-		w.want(200, "keelhaul_sandbox_calls_total 1\n")(w.Nodes[0].Get("/metrics"))
+		w.want(200, "keelhaul_worker_calls_total 1\n")(w.Nodes[0].Get("/metrics"))
 		if len(w.parked()) > 0 || w.box("a").Done != 1 {
 			t.Errorf("%+v, and parked: %+v", w.box("a"), w.parked())
 		}
@@ -401,8 +380,8 @@ func TestAFatalStateKillsNoMoreForEachWayToReachIt(t *testing.T) {
 	}
 }
 
-// Under load, hundreds of calls are in the sandbox when one crashes it.
-func TestACrowdInTheSandboxIsNotRepeatedOneByOne(t *testing.T) {
+// Under load, hundreds of calls are in a worker when one crashes it.
+func TestACrowdInAWorkerIsNotRepeatedOneByOne(t *testing.T) {
 	play(t, 3, func(t *testing.T, w world) {
 		w.supervising(20*time.Second, func() { w.want(500, fatal.Report)(w.send("a", "1", Do{"die"})) })
 		began := time.Now()

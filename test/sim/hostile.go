@@ -34,8 +34,6 @@ type Hostility struct {
 	UpgradeIn int
 	// PoisonIn is likewise the round during which, or just before which, a fatal message is sent.
 	PoisonIn int
-	// Unreported has a fatal provider end its process as os.Exit does, with no report from Go. No seed draws it.
-	Unreported bool
 }
 
 // drawHostility gives a run about one large plot, since that may cost as much as all

@@ -63,8 +63,6 @@ func (s *simulation) runTestbed(ctx context.Context, cfg node.Config, upgraded, 
 	if cfg.Services, err = actor.Services(append(providers, payments.Paced("http://"+providerIP, transport, s.PaymentRate))...); err != nil {
 		return err
 	}
-	if fatal.Arm(&cfg, die); s.Unreported {
-		cfg.Env.KeepCrash = nil
-	}
+	fatal.Arm(&cfg, die)
 	return node.Run(ctx, cfg)
 }

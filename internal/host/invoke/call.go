@@ -68,10 +68,9 @@ type Call struct {
 	// Index, unless zero, is the only one whose entry is wanted.
 	Index uint64
 
-	// The rest is heeded only in a child. Linger has a crash in the next second count as the call's own.
-	Linger bool
-	// Follow has the call last until the goroutines that it has started have ended, or for up to a second if they do not.
-	Follow bool
+	// Crashed says that the call is known to have ended a process, and Hung that an earlier try of it is still
+	// running in the node. Either keeps it out of the node.
+	Crashed, Hung bool
 }
 
 // Return is what a call gave back. A view's JSON is in Output.Reply.
@@ -87,7 +86,7 @@ type Program struct {
 	Services app.Services
 }
 
-// Has reports whether the program has some code for a child to run. The zero Code does nothing, and is always there.
+// Has reports whether the program has some code. The zero Code does nothing, and is always there.
 func (p Program) Has(c Code) bool {
 	switch typ := p.Types[c.Name]; c.Role {
 	case Handler:
@@ -95,11 +94,23 @@ func (p Program) Has(c Code) bool {
 	case View, ViewItems, Indexer:
 		return typ != nil
 	case Provider:
-		return false // its request would reach the service
+		return p.Services[c.Name] != nil
 	case Rewriter:
 		return p.CanRewrite(c)
 	}
 	return true
+}
+
+// AttemptContext is the context for a provider's call. It ends with the service's timeout, or at an earlier deadline
+// unless that is zero.
+func (p Program) AttemptContext(ctx context.Context, c Code, deadline time.Time) (context.Context, context.CancelFunc) {
+	service := p.Services[c.Name]
+	if service == nil {
+		return context.WithCancel(ctx)
+	} else if deadline.IsZero() || time.Until(deadline) > service.Timeout {
+		return context.WithTimeout(ctx, service.Timeout)
+	}
+	return context.WithDeadline(ctx, deadline)
 }
 
 // Run makes a call on this goroutine. The program must have the code that it names, if any.
@@ -157,12 +168,8 @@ type Failure struct {
 	Text, ForLog string
 	// Stack is where a panic happened, or all that a crashed process printed.
 	Stack string
-	// Starved says that it overran in a sandbox, and spent most of its time waiting for rows.
-	Starved bool
 	// Killed says that its process ended by SIGKILL, which may have come from outside.
 	Killed bool
-	// Late says that the call had returned by the time of the crash.
-	Late bool
 	// RetryAfter is the least wait that a provider has asked for.
 	RetryAfter time.Duration
 }
@@ -177,7 +184,7 @@ const (
 	NewerState             // a later release of the program has written the state
 	Overran                // it did not return in time
 	Crashed                // it ended its process
-	Held                   // it was not run, since it might end the node
+	Held                   // it was not run, for want of a worker
 	NotSent                // a provider says that its service has not had the request
 	NotYet                 // a handler says that its message has come too early
 	BadRequest             // a call's request could not be read, so its provider was not entered

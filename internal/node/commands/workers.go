@@ -60,6 +60,14 @@ func (p Program) whole(manifest []byte, runner worker.Runner) (app.Registry, app
 	return types, services, err
 }
 
+// ForGoWorker compiles the program as a node has, given that node's [Running.Manifest]. Only Go's part can be run.
+func (p Program) ForGoWorker(manifest []byte) (app.Registry, app.Services, error) {
+	if len(manifest) == 0 {
+		return p.InGo()
+	}
+	return p.whole(manifest, nil)
+}
+
 // Describe compiles the program only to look at it. It starts a worker once, and none of its code can be run.
 func (p Program) Describe(ctx context.Context) (app.Registry, app.Services, error) {
 	if p.Worker == "" {
@@ -77,9 +85,10 @@ type Running struct {
 	Types    app.Registry
 	Services app.Services
 	// Code tells the worker's releases apart. Trouble says why none can be run, if so. They are zero without a worker.
-	Code    uint64
-	Trouble func() error
-	Close   func()
+	Code     uint64
+	Manifest []byte
+	Trouble  func() error
+	Close    func()
 }
 
 // WorkerLimits are those of a node's workers. Zero stands for a default.
@@ -111,7 +120,7 @@ func (p Program) Start(ctx context.Context, limits WorkerLimits, log *slog.Logge
 		forker.Close()
 		return r, err
 	}
-	r = Running{Code: pool.Hello().Code, Trouble: pool.Trouble, Close: func() {
+	r = Running{Code: pool.Hello().Code, Manifest: pool.Hello().Manifest, Trouble: pool.Trouble, Close: func() {
 		pool.Close()
 		forker.Close()
 	}}

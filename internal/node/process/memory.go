@@ -54,9 +54,9 @@ func limitMemory(budget int64) {
 	}
 }
 
-// SandboxMemory is the heap at which a sandbox is out of memory. It is all that the node
-// has, since code that works in the node must not crash for being a suspect.
-func SandboxMemory(budget int64) int64 { return max(budget, 128<<20) }
+// GoWorkerMemory is the heap at which a worker in Go is out of memory. It is all that the node
+// has, since code that works in the node must not crash there.
+func GoWorkerMemory(budget int64) int64 { return max(budget, 128<<20) }
 
 // maxStack ends a runaway recursion well before Go's own limit of 1 GB, which is more than
 // many nodes have. The deepest JSON that can be decoded needs about a tenth of it.

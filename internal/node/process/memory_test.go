@@ -16,11 +16,11 @@ func TestCollectorIsGivenLessThanTheBudget(t *testing.T) {
 	}
 }
 
-// A handler that fits in a node must fit in its sandbox, or a kill from outside makes a crash of it.
-func TestASandboxHasAllOfTheNodesMemory(t *testing.T) {
+// A handler that fits in a node must fit in its worker, or a kill from outside makes a crash of it.
+func TestAGoWorkerHasAllOfTheNodesMemory(t *testing.T) {
 	for _, memory := range []int64{256 << 20, 512 << 20, 8 << 30} {
-		if got := SandboxMemory(memory); got < memory {
-			t.Errorf("a node of %d MiB has a sandbox of %d", memory>>20, got>>20)
+		if got := GoWorkerMemory(memory); got < memory {
+			t.Errorf("a node of %d MiB has a worker of %d", memory>>20, got>>20)
 		}
 	}
 }

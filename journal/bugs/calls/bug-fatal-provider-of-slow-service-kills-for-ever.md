@@ -25,3 +25,5 @@ A fatal provider that comes after those two, and shares its sandbox with another
 The script at first failed only on seven deaths or more, and so passed whenever there were six, as in three runs of three. It now fails on more deaths than there are nodes.
 Fewer would take a full rehearsal after a call's first death. A node cannot tell `log.Fatal` from a kill, so every kill would then send a sandbox's request to the service, which may be wrong. We do not risk that to save a restart.
 We built it to be sure: the script had 4 deaths, still more than there are nodes, and in `TestKillsLetNoSandboxReachAService` one kill sent a sandbox's request to the service.
+
+**Since closed,** with its tests, when [workers replaced the quarantine](../../decisions/530-go-in-workers-after-a-crash.md).

@@ -21,3 +21,5 @@ A call that is answered, and leaves behind a goroutine that exits, no longer cou
 
 **What is left.** Two calls that a slow service leaves unanswered, each through three kills, still hold the provider: `TestBugKillsHoldAProviderWhoseCallsAreStillUnanswered`.
 A process cannot record that it ended itself. Go has no public hook in `os.Exit`, only the parent learns the status, and a provider that takes all memory ends by SIGKILL too.
+
+**Since closed,** with its tests, when [workers replaced the quarantine](../../decisions/530-go-in-workers-after-a-crash.md).

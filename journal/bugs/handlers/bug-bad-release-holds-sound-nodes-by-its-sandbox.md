@@ -10,4 +10,6 @@
 
 **What is left to try.** Give proofs an executable too, and ids that differ by it. We built no fix.
 
-**Test.** [The tester's script](../../../test/bugs/real/bad_release_holds_sound_nodes_by_its_sandbox/run.py), which is expected to fail, and depends on real time.
+**Test.** The tester's script, which is expected to fail, and depends on real time.
+
+**Since closed,** with its tests, when [workers replaced the quarantine](../../decisions/530-go-in-workers-after-a-crash.md).

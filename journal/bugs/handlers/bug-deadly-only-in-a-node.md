@@ -14,3 +14,5 @@ A parent process that recorded the node's exit status would tell `os.Exit` from 
 **Test.** `TestBugDeadlyOnlyInANode`, expected to fail.
 
 **To avoid it,** load in the sandbox whatever the handlers read.
+
+**Since closed,** with its tests, when [workers replaced the quarantine](../../decisions/530-go-in-workers-after-a-crash.md).

@@ -17,3 +17,5 @@ that handler kills without end; if it does not, enough kills hold a sound one up
 **To avoid it,** use `keelhaul.Main` or set `Node.Isolate`, and have `Setup` open no port when `keelhaul.Sandboxed()`.
 
 **Since [a sandbox only rehearses](bug-sandbox-refusal-is-final.md),** a call must in the end run in a node, so kills can meet it there again. With a sandbox it is then held for the same terms, but never for over 11 minutes: a client gets 503, and mail is parked only after 2 minutes.
+
+**Since closed,** with its tests, when [workers replaced the quarantine](../../decisions/530-go-in-workers-after-a-crash.md).

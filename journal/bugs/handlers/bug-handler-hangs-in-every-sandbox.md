@@ -22,3 +22,5 @@ To hold the other calls during a remand, and not fail them, would block their ac
 **To avoid it,** have the handler do without that work when `keelhaul.Sandboxed()`, or fail at once there. What fails there is tried in the node.
 
 **Attacked.** It is less than the two bugs before it, but no other bug: their tests pass because their handlers end or crash in a sandbox, or are asked only after half an hour. The README now says so, and names the limits of an inquest.
+
+**Since closed,** with its tests, when [workers replaced the quarantine](../../decisions/530-go-in-workers-after-a-crash.md).

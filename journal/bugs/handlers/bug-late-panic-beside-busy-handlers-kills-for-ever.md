@@ -24,3 +24,5 @@ P72 allows fewer, so the script now fails on more deaths than there are nodes, a
 A timer of 15 s takes longer, since the hold must first outgrow it: 12 deaths in the first two minutes, and 2 in the next two.
 After two crashes outside any call, every handler that had run in those processes is rehearsed for 10 s, and no longer only the busy ones.
 The history has no new field. An older release takes a clue for a kill at which that code was busy, and rehearses it for 10 s.
+
+**Since closed,** with its tests, when [workers replaced the quarantine](../../decisions/530-go-in-workers-after-a-crash.md).

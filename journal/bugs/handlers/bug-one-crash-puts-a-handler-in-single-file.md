@@ -14,3 +14,5 @@ Before that change, none of these sends passed.
 and [two such guesses](bug-two-kills-convict-a-handler-with-scratch-memory.md) had to be undone. One let a leak kill nodes for ever.
 
 **Test.** `test/bugs/real/one_crash_puts_a_handler_in_single_file/run.py`, which is expected to fail.
+
+**Since closed,** with its tests, when [workers replaced the quarantine](../../decisions/530-go-in-workers-after-a-crash.md).

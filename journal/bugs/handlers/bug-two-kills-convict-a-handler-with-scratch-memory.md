@@ -22,3 +22,5 @@ The third stays: after such a crash [the handler's rehearsals begin one by one](
 The rehearsals take turns only once that crash's calls have been repeated, which is slow if the program is slow to start. Calls that keep their memory for well over 100 ms still overlap, and can be held for as long as the load lasts.
 
 **Test.** `TestBugTwoKillsConvictAHandlerWithScratchMemory`, which is expected to fail. For the other side, `TestALeakIsFoundThoughItsCallsComeInCrowds` and `TestOneHungryCallLeavesTheOthersTheirPace`.
+
+**Since closed,** with its tests, when [workers replaced the quarantine](../../decisions/530-go-in-workers-after-a-crash.md).

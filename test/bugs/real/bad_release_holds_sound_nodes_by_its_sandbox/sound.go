@@ -1,5 +1,0 @@
-//go:build ignore
-
-package main
-
-func tally(int) {}
