@@ -54,6 +54,9 @@ func openLedger(c Config) *ledger {
 	if c.Dir != "" {
 		l.life, l.unmarked = max(c.Env.Rand.Uint64(), 1), true
 		l.keepCrashReport()
+		for _, name := range formerFiles {
+			_ = c.Env.FS.Remove(l.path(name)) // most folders never had it
+		}
 		last := l.load()
 		if l.incidents = last.Incidents; last.Life != 0 {
 			c.Env.Log.Warn("this node's last process did not stop in order")
@@ -82,9 +85,6 @@ func (l *ledger) load() *pb.History {
 	e := l.cfg.Env
 	f, err := e.FS.Open(l.path(ledgerFile))
 	if errors.Is(err, fs.ErrNotExist) {
-		for _, name := range formerFiles {
-			_ = e.FS.Remove(l.path(name)) // most folders never had it
-		}
 		return new(pb.History)
 	}
 	h := new(pb.History)
