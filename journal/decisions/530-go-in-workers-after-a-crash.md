@@ -70,6 +70,7 @@ The unit tests of the quarantine went with it. Those of the pipes, the rows, the
 | `TestRealCrashThatNoSandboxRepeatsIsParked` needed `Sandboxed()` | None: a program can no longer ask. `TestRealCrashesAreParkedAndShown` has the overflow |
 | `TestBugSandboxDecidesAnOutcome`, `AResult` and `ARead`, and `TestBugSuspectCallNeverAcquitted`, had a sandbox that differs from its node | That promise is withdrawn. `TestAfterKillsAQuietHourBringsCodeBackToTheNodes` has their killed timer and call, and `TestAllOfAnOutputTravels` the results |
 | `TestHandlersWorkAsEverInTheSandbox` | `...InAWorker`. It counts 156 calls for 155, since its read runs there too |
+| `TestACrowdInTheSandboxIsNotRepeatedOneByOne` | `...InAWorker...`. Its sabotage survived, since a known fatal actor no longer joins the crowd. So it also has a case with a new one |
 | The open `TestBugUntoldDeathRepeats` and `TestBugLatePanicOfAProvider...` | They pass unchanged, as `TestALossOfPowerHidesNoDeath` and `TestRealPanicBehindAProvider...` |
 | The simulator's open bug with `Unreported` | Every simulated death is now unreported |
 

@@ -381,7 +381,14 @@ func TestAFatalStateKillsNoMoreForEachWayToReachIt(t *testing.T) {
 }
 
 // Under load, hundreds of calls are in a worker when one crashes it.
+// An actor that has been fatal before has a worker apart.
 func TestACrowdInAWorkerIsNotRepeatedOneByOne(t *testing.T) {
+	for _, key := range []string{"a", "b"} {
+		t.Run(key, func(t *testing.T) { crashInACrowd(t, key) })
+	}
+}
+
+func crashInACrowd(t *testing.T, key string) {
 	play(t, 3, func(t *testing.T, w world) {
 		w.supervising(20*time.Second, func() { w.want(500, fatal.Report)(w.send("a", "1", Do{"die"})) })
 		began := time.Now()
@@ -390,7 +397,7 @@ func TestACrowdInAWorkerIsNotRepeatedOneByOne(t *testing.T) {
 			crowd.Go(func() { w.want(200, "")(w.send(fmt.Sprint(i), "1", Do{"slow"})) })
 		}
 		time.Sleep(time.Second)
-		deaths := w.supervising(time.Second, func() { w.want(500, fatal.Report)(w.send("a", "2", Do{"die"})) })
+		deaths := w.supervising(time.Second, func() { w.want(500, fatal.Report)(w.send(key, "2", Do{"die"})) })
 		crowd.Wait()
 		if took := time.Since(began); deaths > 0 || took > 15*time.Second {
 			t.Errorf("%d more deaths, and the crowd was served after %v", deaths, took)

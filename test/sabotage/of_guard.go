@@ -20,7 +20,7 @@ var _ = guard([]safeguard{
 		name: "a host needs a majority's word of deaths",
 		file: "internal/host/guard",
 		find: "return p.hasMajority() &&", put: "return (BROKEN || p.hasMajority()) &&",
-		test:   "TestNoOrderOfHostsLetsMoreThanAMajorityDie",
+		test:   "TestHalfOfTheReplicasCannotClearAHost",
 		unseen: "it takes an even number of replicas",
 	},
 	{

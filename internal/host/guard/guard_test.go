@@ -283,6 +283,16 @@ func TestAHostCountsADeathForAPeerOnlyWhileThatIsSilent(t *testing.T) {
 	})
 }
 
+// Two halves could each hide their deaths from the other.
+func TestHalfOfTheReplicasCannotClearAHost(t *testing.T) {
+	play(t, 4, func(_ *world, n []*node) {
+		n[2].stop()
+		n[3].stop()
+		n[0].host()
+		n[0].expectIn("worker")
+	})
+}
+
 func TestAPeerSyncsADeathBeforeItAnswers(t *testing.T) {
 	play(t, 3, func(_ *world, n []*node) {
 		n[1].end() // which leaves it no other time to save
