@@ -412,3 +412,4 @@ Where the runtime had guessed, it now records the missing fact, has the user sta
 - [543](543-refusing-to-drop-later-turns.md) A recovery does not drop other actors' later turns unasked.
 - [544](544-a-hold-that-outlasts-the-leases.md) A hold's answer outlasts the leases.
 - [545](545-four-fixes-tried-on-real-nodes.md) Four fixes tried on real nodes.
+- [530](530-go-in-workers-after-a-crash.md) Go in workers after a crash.
