@@ -150,6 +150,7 @@ func (n *Node) Start() {
 	config := n.Config
 	config.Env = env.System(slog.New(slog.NewTextHandler(n.cluster.t.Output(), nil)).With("on", config.Name))
 	config.Env.Net, config.Env.FS, config.Env.Map = n.cluster.Net.Host(n.IP), n.FS, n.Mapped.Process()
+	config.Env.Boot = n.Mapped.Boot()
 	config.Env.Waited = nil // the real machine's, which means nothing in virtual time
 	if n.Tune != nil {
 		n.Tune(&config.Env)

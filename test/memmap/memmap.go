@@ -17,6 +17,14 @@ type Machine struct {
 	mu    sync.Mutex
 	files map[string][]uint64 // in words, to be aligned as a real page is
 	kills int                 // tells the running process from dead ones
+	cuts  uint64              // of its power
+}
+
+// Boot is [env.Env.Boot].
+func (m *Machine) Boot() uint64 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.cuts + 1
 }
 
 // Process returns the Map function of the running process, or of the next to start.
@@ -56,6 +64,7 @@ func (m *Machine) PowerOff() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.kills++
+	m.cuts++
 	m.files = nil
 }
 

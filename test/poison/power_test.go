@@ -1,13 +1,12 @@
 package poison_test
 
 import (
-	"context"
-	"net/http"
-	"strings"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/keelhaul/keelhaul/test/fatal"
+	"github.com/keelhaul/keelhaul/test/memcluster"
 )
 
 func TestALossOfPowerMakesNoNodeForgetAWarning(t *testing.T) {
@@ -42,29 +41,21 @@ func TestAParkedCrashKillsNoNodeThatHasForgottenIt(t *testing.T) {
 	})
 }
 
-// Each node that the message kills loses its power before it starts again.
-func TestALossOfPowerHidesNoDeath(t *testing.T) {
+func TestLossesOfPowerSlowNoNode(t *testing.T) {
 	play(t, 3, func(t *testing.T, w world) {
-		deaths := 0
-		for range 6 {
-			ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
-			request, _ := http.NewRequestWithContext(ctx, http.MethodPost, w.Nodes[0].URL+"/v1/actors/box/a/do", strings.NewReader(`{"Bug": "die"}`))
-			request.Header.Set("Idempotency-Key", "1")
-			if response, err := w.HTTP.Do(request); err == nil {
-				response.Body.Close()
+		for round, nodes := range [][]*memcluster.Node{w.Nodes, w.Nodes, w.Nodes[:1], w.Nodes[1:2]} {
+			for _, n := range nodes {
+				n.PowerOff()
 			}
-			cancel()
+			time.Sleep(10 * time.Second)
+			for _, n := range nodes {
+				n.Start()
+			}
+			time.Sleep(time.Minute)
+			w.sendToMany(fmt.Sprint(round))
 			for _, n := range w.Nodes {
-				if n.Died() {
-					deaths++
-					n.PowerOff()
-					n.Start()
-				}
+				w.want(200, "keelhaul_worker_calls_total 0\n")(n.Get("/metrics"))
 			}
-			time.Sleep(20 * time.Second)
-		}
-		if deaths > 2 {
-			t.Errorf("one message has killed %d times among three replicas", deaths)
 		}
 	})
 }

@@ -10,6 +10,27 @@ var _ = guard([]safeguard{
 		pkg: "test/poison", test: "TestAFatalMessageIsParkedOnceAMajorityHasDied", seed: 9,
 	},
 	{
+		name: "a loss of power is no death",
+		file: "internal/host/guard",
+		find: "return then != 0 &&", put: "return !BROKEN && then != 0 &&",
+		pkg: "test/poison", test: "TestLossesOfPowerSlowNoNode",
+		unseen: "workers cost only time",
+	},
+	{
+		name: "a reboot hides no crash that Go has reported",
+		file: "internal/host/guard",
+		find: "&& !reported &&", put: "&& (BROKEN || !reported) &&",
+		test:   "TestAnEndIsNoDeathOnlyIfTheMachineHasSurelyRebootedWithoutACrash",
+		unseen: "no simulated death has a report",
+	},
+	{
+		name: "no call waits again for workers that fail to start",
+		file: "internal/worker/goworker",
+		find: "if p.slowToFail &&", put: "if !BROKEN && p.slowToFail &&",
+		test:   "TestCallsWaitOnlyOnceForASetUpThatNeverEnds",
+		unseen: "every simulated worker starts",
+	},
+	{
 		name: "a silent replica counts as a death",
 		file: "internal/host/guard",
 		find: "time.Since(p.began) >= quietHour {", put: "BROKEN || time.Since(p.began) >= quietHour {",

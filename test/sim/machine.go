@@ -102,6 +102,7 @@ func (m *machine) start() {
 			Net:     firewall{s.net.Host(m.ip), m},
 			FS:      m.disk.newMount(s.DiskBytes),
 			Map:     m.mapped.Process(),
+			Boot:    m.mapped.Boot(),
 			Log:     slog.New(muteHandler{s.log.Handler(), &p.killed}).With("on", m.name),
 			Metrics: prometheus.NewRegistry(),
 		},

@@ -108,7 +108,7 @@ type MailBacklog struct {
 	ForMs   int64  `json:"for_ms"`  // how long some has waited, without a break
 }
 
-// Crash is a piece of the application that has crashed a sandbox.
+// Crash is a piece of the application that has crashed a worker.
 type Crash struct {
 	Code   string `json:"code"`
 	Actor  string `json:"actor"` // of the latest

@@ -47,6 +47,8 @@ type Env struct {
 	// it with zeros. What is stored there outlives the process, however that ends, at the
 	// cost of a store to memory. It need not outlive the machine's power. May be nil.
 	Map func(path string, size int) (memory []byte, unmap func(), err error)
+	// Boot tells this boot of the machine from its others. It is zero if the kernel does not say.
+	Boot uint64
 	// Generation changes before a virtual machine runs on from a snapshot of its memory, and not
 	// at a pause or a live migration. It is zero if that is not known. [System] leaves it nil.
 	Generation func() uint64
@@ -75,6 +77,7 @@ func System(log *slog.Logger) Env {
 		Busy:    systemBusy(),
 		Slept:   machineSlept(),
 		Map:     mapFile,
+		Boot:    machineBoot(),
 	}
 }
 

@@ -7,9 +7,10 @@
 //	A node runs the application's code itself only while it can show that the replicas of each of its shards have
 //	had fewer deaths in the last hour than make a majority of them.
 //
-// A death is any end that was not orderly. Nobody tells os.Exit from SIGKILL, or the culprit from what ran beside it,
-// so a call leaves no trace, and a node that has no incidents pays one load of a pointer. The loss of a zone is one
-// death in each shard, and changes nothing. What a worker returns is used, so a needless suspicion costs only time.
+// A death is any end that was not orderly, unless the machine has rebooted since and Go has reported no crash. Nobody
+// tells os.Exit from SIGKILL, or the culprit from what ran beside it, so a call leaves no trace, and a node that has no
+// incidents pays one load of a pointer. The loss of a zone is at most one death in each shard, and changes nothing.
+// What a worker returns is used, so a needless suspicion costs only time.
 //
 //	guard.go    where a call runs
 //	verdict.go  what follows from the incidents that a node knows of

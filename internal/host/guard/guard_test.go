@@ -39,6 +39,8 @@ type node struct {
 	id         ident.Node
 	fs         *vfs.MemFS
 	executable uint64
+	boot       uint64
+	report     string      // that Go has left of its last process
 	full       atomic.Bool // its disk
 	frozen     atomic.Bool // it answers nobody, and refuses nobody
 	hung       atomic.Int32
@@ -126,6 +128,7 @@ func (n *node) start() {
 		}
 		return nil
 	}))
+	e.Boot, e.KeepCrash = n.boot, func(string) (string, error) { return n.report, nil }
 	g := Open(Config{
 		Env: e, Launch: w.launch, Executable: n.executable, Cores: 4, Dir: "/", Self: n.id, Ask: n.ask,
 		Program: program("node", func() { w.t.Errorf("node %d has crashed", n.id) }, &n.hung),
@@ -225,6 +228,30 @@ func TestTheLossOfAZoneAndItsReturnStartNoWorker(t *testing.T) {
 			if waited > 0 || w.launches.Load() > 0 {
 				t.Errorf("new hosts have waited %v, and started %d workers", waited, w.launches.Load())
 			}
+		})
+	}
+}
+
+func TestAnEndIsNoDeathOnlyIfTheMachineHasSurelyRebootedWithoutACrash(t *testing.T) {
+	for _, c := range []struct {
+		then, now     uint64
+		report, place string
+	}{
+		{1, 2, "", "node"},
+		{1, 2, "fatal error: stack overflow", "worker"},
+		{1, 1, "", "worker"},
+		{0, 2, "", "worker"},
+		{1, 0, "", "worker"},
+	} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			play(t, 1, func(_ *world, n []*node) {
+				n[0].stop()
+				n[0].boot = c.then
+				n[0].start()
+				n[0].boot, n[0].report = c.now, c.report
+				n[0].dieAndReturn()
+				n[0].expectIn(c.place)
+			})
 		})
 	}
 }

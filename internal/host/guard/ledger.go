@@ -53,12 +53,15 @@ func openLedger(c Config) *ledger {
 	l := &ledger{cfg: c, changed: make(chan struct{}, 1), saving: make(chan struct{}, 1), version: 1}
 	if c.Dir != "" {
 		l.life, l.unmarked = max(c.Env.Rand.Uint64(), 1), true
-		l.keepCrashReport()
+		reported := l.keepCrashReport()
 		for _, name := range formerFiles {
 			_ = c.Env.FS.Remove(l.path(name)) // most folders never had it
 		}
 		last := l.load()
-		if l.incidents = last.Incidents; last.Life != 0 {
+		l.incidents = last.Incidents
+		if last.Life != 0 && !reported && rebooted(last.Boot, c.Env.Boot) {
+			c.Env.Log.Info("this node's last process has ended with its machine")
+		} else if last.Life != 0 {
 			c.Env.Log.Warn("this node's last process did not stop in order")
 			death := &pb.Incident{Id: last.Life, TimeMs: c.Env.Now().UnixMilli(), Node: uint64(c.Self)}
 			l.incidents = slices.Insert(l.incidents, 0, death)
@@ -72,12 +75,21 @@ func openLedger(c Config) *ledger {
 
 func (l *ledger) path(name string) string { return l.cfg.Env.FS.PathJoin(l.cfg.Dir, name) }
 
-func (l *ledger) keepCrashReport() {
-	if e := l.cfg.Env; e.KeepCrash != nil {
-		if _, err := e.KeepCrash(l.path(crashFile)); err != nil {
-			e.Log.Error("if this node crashes, Go's report may be lost", "err", err)
-		}
+// rebooted needs the kernel's word. That the page in --run-dir is gone would not do, since a container may lose it at
+// each crash.
+func rebooted(then, now uint64) bool { return then != 0 && now != 0 && then != now }
+
+// keepCrashReport reports whether Go has left one of the last process.
+func (l *ledger) keepCrashReport() (reported bool) {
+	e := l.cfg.Env
+	if e.KeepCrash == nil {
+		return false
 	}
+	last, err := e.KeepCrash(l.path(crashFile))
+	if err != nil {
+		e.Log.Error("if this node crashes, Go's report may be lost", "err", err)
+	}
+	return last != ""
 }
 
 // load takes a file that cannot be read for a death.
@@ -127,7 +139,8 @@ func (l *ledger) write() {
 	if version == l.savedVersion {
 		return
 	}
-	if err := l.replaceFile(codec.Encode(&pb.History{Life: l.life, Incidents: incidents})); err != nil {
+	history := &pb.History{Life: l.life, Boot: l.cfg.Env.Boot, Incidents: incidents}
+	if err := l.replaceFile(codec.Encode(history)); err != nil {
 		l.cfg.Env.Log.Debug("cannot save the incidents", "err", err)
 		return
 	}

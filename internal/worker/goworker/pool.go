@@ -65,6 +65,7 @@ type Pool struct {
 	interrupted map[string]*split // where the next attempt of a provider's call goes, by its key
 	startErr    error             // of the last worker that has failed to start
 	startFailed time.Time
+	slowToFail  bool // calls have waited long for a worker that never started, so none waits for the next
 	closed      bool
 }
 
@@ -250,12 +251,17 @@ func (p *Pool) join() (*sharedChild, error) {
 		p.shared = s
 		go p.watch(s)
 	}
+	if p.slowToFail && !closed(p.shared.ready) {
+		return nil, p.startErr
+	}
+	p.slowToFail = false
 	p.shared.users++
 	return p.shared, nil
 }
 
 // watch reports a shared worker's crash, unless workers end with no call in them too.
 func (p *Pool) watch(s *sharedChild) {
+	began := time.Now()
 	<-s.ended
 	p.mu.Lock()
 	killed := s.killed || s.exit.Killed && closed(s.ready)
@@ -265,6 +271,9 @@ func (p *Pool) watch(s *sharedChild) {
 	case killed:
 	case !closed(s.ready):
 		_ = p.failToStart(s.startErr())
+		p.mu.Lock()
+		p.slowToFail = time.Since(began) >= startPause
+		p.mu.Unlock()
 	case p.Crashed != nil && p.checkSound() == nil:
 		p.Crashed()
 	}

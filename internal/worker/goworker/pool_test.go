@@ -400,3 +400,40 @@ func BenchmarkSharedChild(b *testing.B) {
 		}
 	})
 }
+
+func TestCallsWaitOnlyOnceForASetUpThatNeverEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var mended atomic.Bool
+		p := NewPool(func() (Process, error) {
+			near, far := net.Pipe()
+			if mended.Load() {
+				go Serve(far, invoke.Program{}, nil)
+			}
+			return neverCrashing{near}, nil
+		})
+		defer p.Close()
+		var waited time.Duration
+		run := func() error {
+			time.Sleep(time.Second)
+			began := time.Now()
+			_, err := p.Run(t.Context(), new(invoke.Call), time.Second)
+			waited += time.Since(began)
+			return err
+		}
+		for range 200 {
+			if err := run(); !errors.Is(err, ErrUnavailable) || waited > startTimeout {
+				t.Fatalf("%v, and calls have waited %v", err, waited)
+			}
+		}
+		mended.Store(true)
+		time.Sleep(startTimeout + startPause)
+		if first, second := run(), run(); second != nil {
+			t.Errorf("no call has reached a worker once that could start: %v, and then %v", first, second)
+		}
+	})
+}
+
+type neverCrashing struct{ net.Conn }
+
+func (p neverCrashing) Kill()               { p.Close() }
+func (neverCrashing) Wait() *invoke.Failure { return Crash("signal: killed", "") }

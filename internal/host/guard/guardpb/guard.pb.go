@@ -87,8 +87,10 @@ type History struct {
 	Executable uint64   `protobuf:"fixed64,3,opt,name=executable,proto3" json:"executable,omitempty"`
 	Answered   []uint64 `protobuf:"fixed64,4,rep,packed,name=answered,proto3" json:"answered,omitempty"`
 	// In the data folder, it tells the process that is running from all others. It is zero after an orderly stop.
-	Life          uint64      `protobuf:"fixed64,5,opt,name=life,proto3" json:"life,omitempty"`
-	Incidents     []*Incident `protobuf:"bytes,6,rep,name=incidents,proto3" json:"incidents,omitempty"`
+	Life      uint64      `protobuf:"fixed64,5,opt,name=life,proto3" json:"life,omitempty"`
+	Incidents []*Incident `protobuf:"bytes,6,rep,name=incidents,proto3" json:"incidents,omitempty"`
+	// In the data folder, the boot of the machine on which that process runs. It is zero if that is not known.
+	Boot          uint64 `protobuf:"fixed64,7,opt,name=boot,proto3" json:"boot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -163,6 +165,13 @@ func (x *History) GetIncidents() []*Incident {
 		return x.Incidents
 	}
 	return nil
+}
+
+func (x *History) GetBoot() uint64 {
+	if x != nil {
+		return x.Boot
+	}
+	return 0
 }
 
 // Incident is something that the application's code has done to a process, or may have.
@@ -359,7 +368,7 @@ var File_internal_host_guard_guardpb_guard_proto protoreflect.FileDescriptor
 
 const file_internal_host_guard_guardpb_guard_proto_rawDesc = "" +
 	"\n" +
-	"'internal/host/guard/guardpb/guard.proto\x12\x13keelhaul.quarantine\"\xfc\x01\n" +
+	"'internal/host/guard/guardpb/guard.proto\x12\x13keelhaul.quarantine\"\x90\x02\n" +
 	"\aHistory\x122\n" +
 	"\x06deaths\x18\x01 \x03(\v2\x1a.keelhaul.quarantine.DeathR\x06deaths\x120\n" +
 	"\x05hangs\x18\x02 \x03(\v2\x1a.keelhaul.quarantine.DeathR\x05hangs\x12\x1e\n" +
@@ -368,7 +377,8 @@ const file_internal_host_guard_guardpb_guard_proto_rawDesc = "" +
 	"executable\x12\x1a\n" +
 	"\banswered\x18\x04 \x03(\x06R\banswered\x12\x12\n" +
 	"\x04life\x18\x05 \x01(\x06R\x04life\x12;\n" +
-	"\tincidents\x18\x06 \x03(\v2\x1d.keelhaul.quarantine.IncidentR\tincidents\"\x89\x02\n" +
+	"\tincidents\x18\x06 \x03(\v2\x1d.keelhaul.quarantine.IncidentR\tincidents\x12\x12\n" +
+	"\x04boot\x18\a \x01(\x06R\x04boot\"\x89\x02\n" +
 	"\bIncident\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x126\n" +
