@@ -24,6 +24,13 @@ var _ = guard([]safeguard{
 		unseen: "no simulated death has a report",
 	},
 	{
+		name: "calls that have waited for a Go worker begin as far apart as they came",
+		file: "internal/worker/goworker",
+		find: "wake.After(ctx, late)", put: "if !BROKEN { wake.After(ctx, late) }",
+		test:   "TestCallsThatWaitForAWorkerDoNotPassItsMemoryTogether",
+		unseen: "simulated workers start at once, and have no limit of memory",
+	},
+	{
 		name: "no call waits again for workers that fail to start",
 		file: "internal/worker/goworker",
 		find: "if p.slowToFail &&", put: "if !BROKEN && p.slowToFail &&",

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/app"
+	"github.com/keelhaul/keelhaul/internal/base/wake"
 	"github.com/keelhaul/keelhaul/internal/host/invoke"
 )
 
@@ -41,6 +42,7 @@ const dyingTimeout = 10 * time.Second
 // child is one process and the calls that are under way in it.
 type child struct {
 	process  Process
+	launched time.Time
 	requests chan *request
 	ready    chan struct{}
 	ended    chan struct{}
@@ -61,7 +63,7 @@ func start(launch Launch) (*child, error) {
 	}
 	c := &child{
 		process: process, requests: make(chan *request, queued), ready: make(chan struct{}), ended: make(chan struct{}),
-		calls: map[uint64]chan *response{},
+		calls: map[uint64]chan *response{}, launched: time.Now(),
 	}
 	go func() {
 		transmit(process, c.requests, c.ended)
@@ -117,15 +119,7 @@ func (t *trip) outcome(err error) (invoke.Return, error) { return t.returned, er
 
 // run makes a call. If the child ends meanwhile, for whatever reason, the failure is [invoke.Crashed].
 func (c *child) run(ctx context.Context, t *trip) error {
-	select {
-	case <-c.ready:
-	case <-c.ended:
-		if !closed(c.ready) {
-			return c.startErr()
-		}
-	case <-ctx.Done():
-	}
-	if err := ctx.Err(); err != nil {
+	if err := c.awaitStart(ctx); err != nil {
 		return err
 	}
 	err := c.exchange(ctx, t)
@@ -141,6 +135,25 @@ func (c *child) run(ctx context.Context, t *trip) error {
 		c.seized.Store(true)
 	}
 	return err
+}
+
+// awaitStart lets the calls that come while the child starts begin as far apart as they came. All at once, sound ones
+// could pass its limit of memory together, and then that of each next child.
+func (c *child) awaitStart(ctx context.Context) error {
+	if closed(c.ready) {
+		return ctx.Err()
+	}
+	late := time.Since(c.launched)
+	select {
+	case <-c.ready:
+		wake.After(ctx, late)
+	case <-c.ended:
+		if !closed(c.ready) {
+			return c.startErr()
+		}
+	case <-ctx.Done():
+	}
+	return ctx.Err()
 }
 
 // startErr is for a child that has ended before it was ready.

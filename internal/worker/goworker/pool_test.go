@@ -437,3 +437,46 @@ type neverCrashing struct{ net.Conn }
 
 func (p neverCrashing) Kill()               { p.Close() }
 func (neverCrashing) Wait() *invoke.Failure { return Crash("signal: killed", "") }
+
+// cramped is a worker that can only run out of memory.
+type cramped struct{ neverCrashing }
+
+func (cramped) Wait() *invoke.Failure { return Crash("exit status 2", overLimit+" 64 MiB\n") }
+
+// A worker takes 2 s to start, and has memory for four calls at once. Calls come 20 a second, and take 20 ms.
+func TestCallsThatWaitForAWorkerDoNotPassItsMemoryTogether(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var crashes atomic.Int32
+		p := NewPool(func() (Process, error) {
+			near, far := net.Pipe()
+			var running atomic.Int32
+			render := &app.Handler{Run: func(app.Input) (app.Output, error) {
+				defer running.Add(-1)
+				if running.Add(1) > 4 {
+					far.Close()
+				}
+				time.Sleep(20 * time.Millisecond)
+				return app.Output{}, nil
+			}}
+			types := app.Registry{"t": {Handlers: map[string]*app.Handler{"render": render}}}
+			time.AfterFunc(2*time.Second, func() { Serve(far, invoke.Program{Types: types}, nil) })
+			return cramped{neverCrashing{near}}, nil
+		})
+		p.Crashed = func() { crashes.Add(1) }
+		var calls sync.WaitGroup
+		for range 1200 {
+			calls.Go(func() {
+				call := &invoke.Call{Code: invoke.Code{Role: invoke.Handler, Name: "t", Part: "render"}}
+				if _, err := p.Run(t.Context(), call, 10*time.Second); err != nil {
+					t.Error(err)
+				}
+			})
+			time.Sleep(50 * time.Millisecond)
+		}
+		calls.Wait()
+		p.Close()
+		if time.Sleep(time.Minute); crashes.Load() > 0 {
+			t.Errorf("sound calls have crashed %d workers", crashes.Load())
+		}
+	})
+}
