@@ -52,6 +52,8 @@ The four scripts of open bugs that ran real nodes all held, and were then delete
 
 ## The price
 
+[The review](535-a-trial-and-review-of-workers.md) has since taken losses of power out of the count.
+
 - **Two deaths in one shard within an hour cost an hour at under half the speed,** and a busy actor far more. So it is after all nodes have lost power, and when a second zone is lost within an hour of the first one's return. The quarantine's probation lasted 10 s.
 - Go's steps are not run ahead, as Python's are. That is the next gain for a busy actor in a worker.
 - Actors wait while a worker's `Setup` runs. The quarantine let them run in the node meanwhile.

@@ -413,3 +413,4 @@ Where the runtime had guessed, it now records the missing fact, has the user sta
 - [544](544-a-hold-that-outlasts-the-leases.md) A hold's answer outlasts the leases.
 - [545](545-four-fixes-tried-on-real-nodes.md) Four fixes tried on real nodes.
 - [530](530-go-in-workers-after-a-crash.md) Go in workers after a crash.
+- [535](535-a-trial-and-review-of-workers.md) A trial and review of workers after a crash.
