@@ -11,6 +11,8 @@ The check: each key's replies are exactly 1 to n, and its state, mail, timers an
 | --- | --- |
 | A send that calls `log.Fatal` or `os.Exit`, sent three times; a fatal read | 2 |
 | Fatal mail, timers and providers: exit, overflow, a panic in a goroutine. Then a rolling restart, and then a fix | 2, and none once parked. The fix applied each once |
+| A provider that leaks for seconds | **3**: see below |
+| A fatal timer with five replicas | 3 |
 | A send that hangs, spins or leaks | 0, 0, 1 |
 | A bad release rolled out and back | 2. The hour in workers outlasts the rollback |
 | One new node beside two of `5002eb52` | 2 |
@@ -38,6 +40,11 @@ On real nodes with 40 hungry clients, refusals ended about 25 s after two kills 
 
 **A `Setup` of over a minute stalled actors for 60 s of every 70,** for the hour. Now they wait for the first such start only.
 
+## What was not
+
+A provider took seconds to use up the memory, and ignored its context. The first victim restarted and got its shard back while the call still ran on the second, and so died twice.
+That is one death too many, and the open `TestBugSlowDeathOutlastsAHandover`. Telling peers of every call that is under way at a handover would send a returning zone's payments to workers.
+
 ## The replaced tests: agreed
 
 | | Verdict |
@@ -46,6 +53,8 @@ On real nodes with 40 hungry clients, refusals ended about 25 s after two kills 
 | `TestBugSandboxDecides...`, `TestBugSuspectCallNeverAcquitted`, `TestRealCrashThatNoSandboxRepeatsIsParked` | They need a child that differs from its node, which the design forbids. A program that asked no longer compiles, and the changelog has its step. Nothing detects a difference that is made by other means |
 | `TestKillingThreeNodesStallsNoHandlerForASlowStart` | Not in 530's table. It passed, and is now the open `slow_setup_delays_workers`. That is a real loss. But to run code in the node meanwhile is what let a burst kill five |
 | `TestSoundCallsStopPassingTheLimitTogether` | Not in the table either. `TestCallsThatWaitForAWorkerDoNotPassItsMemoryTogether` has the pile-up. Calls that truly come at once are found sound by groups, each time |
+| `TestBugEachMessageKillsOneNode`, and the frequent cases of `RepeatingTimerKills`, `LateExitKillsForEver`, `ReadThatLeavesACrashBehind...` and `ALeakIsFound...` | Deaths are now counted whatever ran. `TestFatalMessagesOfManyActorsKillNoMoreThanOneDoes` is new, and `TestACrashThatIsNoCallsOwn...` has the late crashes |
+| `TestBugSlowGoroutineKillsANodeADay`, and the daily case of `RepeatingTimerKills` | **Lost.** Such a timer now kills a node a day, as in the open `TestBugRareDeathsRepeat`. Reported crashes could count until a deploy, but then two in a month would halve the speed for good. A failover a day costs less |
 | The four scripts on real nodes | Run again from their last version: all held, with 3 deaths for the late panic and for the slow service. `one_crash...` holds because one crash starts no worker |
 
 Of the eleven closed bugs:
@@ -58,4 +67,4 @@ Of the eleven closed bugs:
 ## The other prices
 
 - A slow `Setup`, `Node.Start` and a `Node` without `Isolate` each have a step in the changelog. For them users get providers that are contained, and no hold on sound code.
-- A fatal message that is forgotten after an hour kills one node an hour at most, and stays an open bug.
+- A fatal message that is forgotten after an hour kills about one node an hour, and stays an open bug.

@@ -130,3 +130,18 @@ func TestAProviderThatDiesOfSlowAnswersKillsNoNodeTwice(t *testing.T) {
 		}
 	})
 }
+
+// No call comes twice, and together they outlast the hour of the first deaths.
+func TestFatalMessagesOfManyActorsKillNoMoreThanOneDoes(t *testing.T) {
+	play(t, 3, func(t *testing.T, w world) {
+		deaths := 0
+		for i := range 8 {
+			deaths += w.supervising(10*time.Minute, func() {
+				w.want(200, "")(w.send(fmt.Sprint(i), "1", Later{By: "timer", Bug: "die slowly"}))
+			})
+		}
+		if deaths > 2 || len(w.parked()) != 8 {
+			t.Errorf("%d deaths, and %d parked", deaths, len(w.parked()))
+		}
+	})
+}
