@@ -1,12 +1,14 @@
 package poison_test
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/test/fatal"
 	"github.com/keelhaul/keelhaul/test/memcluster"
@@ -142,6 +144,28 @@ func TestFatalMessagesOfManyActorsKillNoMoreThanOneDoes(t *testing.T) {
 		}
 		if deaths > 2 || len(w.parked()) != 8 {
 			t.Errorf("%d deaths, and %d parked", deaths, len(w.parked()))
+		}
+	})
+}
+
+// The shard goes back to the first victim while the call, which ignores its context, is still under way on the second.
+func TestASlowDeathThatOutlastsAHandoverIsCounted(t *testing.T) {
+	memcluster.Run(t, types, func(t *testing.T, c *memcluster.Cluster) {
+		services, err := actor.Services(Outside.Provide(func(context.Context, string, Bug) (string, error) {
+			time.Sleep(20 * time.Second)
+			fatal.Die()
+			return "", nil
+		}, actor.Limits{Timeout: time.Minute}))
+		c.Must(err)
+		for range 3 {
+			c.Add().Config.Services = services
+		}
+		c.Mortal = true
+		c.Found(3, `"shards": 3`)
+		w := world{c, t}
+		send := func() { w.want(200, "")(w.send("a", "1", Later{By: "call"})) }
+		if deaths := w.supervising(3*time.Minute, send); deaths > 2 {
+			t.Errorf("one message has killed %d times among three replicas", deaths)
 		}
 	})
 }

@@ -10,6 +10,13 @@ var _ = guard([]safeguard{
 		pkg: "test/poison", test: "TestAFatalMessageIsParkedOnceAMajorityHasDied", seed: 9,
 	},
 	{
+		name: "a former host that still runs a call counts as a death",
+		file: "internal/host/guard",
+		find: "readable && stillRuns == 0", put: "readable && (BROKEN || stillRuns == 0)",
+		pkg: "test/poison", test: "TestASlowDeathThatOutlastsAHandoverIsCounted",
+		unseen: "its fatal code dies at once",
+	},
+	{
 		name: "a loss of power is no death",
 		file: "internal/host/guard",
 		find: "return then != 0 &&", put: "return !BROKEN && then != 0 &&",
@@ -61,7 +68,7 @@ var _ = guard([]safeguard{
 	{
 		name: "a death is synced before it is acknowledged",
 		file: "internal/host/guard",
-		find: "g.ledger.hasSaved(from) {", put: "BROKEN || g.ledger.hasSaved(from) {",
+		find: "&& g.ledger.hasSaved(from) {", put: "&& (BROKEN || g.ledger.hasSaved(from)) {",
 		test:   "TestAPeerSyncsADeathBeforeItAnswers",
 		unseen: "no node loses power beside its fatal message",
 	},

@@ -128,7 +128,9 @@ func Open(c Config) *Guard {
 			return 0
 		},
 	)
-	g.peers = &peers{ledger: g.ledger, self: c.Self, shards: c.Shards, ask: c.Ask}
+	g.peers = &peers{
+		ledger: g.ledger, self: c.Self, shards: c.Shards, ask: c.Ask, hosting: map[ident.Shard]chan struct{}{},
+	}
 	g.common = newPools(c.Launch, func() { g.ledger.note(&pb.Incident{Kind: pb.Incident_CRASH}) })
 	g.suspects = newPools(c.Launch, nil)
 	if c.Launch != nil {

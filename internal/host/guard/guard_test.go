@@ -173,7 +173,9 @@ func (n *node) dieAndReturn() {
 // host returns how long the node has waited for its peers.
 func (n *node) host() time.Duration {
 	began := time.Now()
-	<-n.guard.Load().Poll(n.life, n.world.replicas)
+	polled, end := n.guard.Load().Poll(n.life, 1, n.world.replicas)
+	defer end()
+	<-polled
 	return time.Since(began)
 }
 

@@ -16,6 +16,7 @@ import (
 //
 //   - It runs code in the node only once a majority has answered, each having synced the deaths that it was told of.
 //   - So any later host, which hears from a majority too, learns of all deaths of that node but the last.
+//   - A former host that still runs the shard's code may be about to die of it. Until that is over it counts as silent.
 //
 // All else that a node finds is sent to its peers without waiting.
 
@@ -39,23 +40,34 @@ type peers struct {
 	ask    func(peer ident.Node, question []byte, done func(answer []byte, err error))
 
 	told sync.Map // from an ident.Node to the count of this node's findings that it has, or is being told
+
+	mu      sync.Mutex
+	hosting map[ident.Shard]chan struct{} // each is closed when the shard's latest term here is over
 }
 
 // exchange tells a peer all that this node knows, and learns all that it does. done must not block.
-func (p *peers) exchange(peer ident.Node, done func(answered bool)) {
-	p.ask(peer, p.encoded(), func(answer []byte, err error) { done(err == nil && p.learn(peer, answer)) })
+// shard is zero unless it is a poll.
+func (p *peers) exchange(peer ident.Node, shard ident.Shard, done func(answered bool)) {
+	p.ask(peer, p.encoded(shard), func(answer []byte, err error) {
+		if err != nil {
+			done(false)
+			return
+		}
+		stillRuns, readable := p.learn(peer, answer)
+		done(readable && stillRuns == 0)
+	})
 }
 
-func (p *peers) encoded() []byte {
+func (p *peers) encoded(shard ident.Shard) []byte {
 	incidents, _ := p.ledger.present()
-	return codec.Encode(&pb.History{Incidents: incidents})
+	return codec.Encode(&pb.History{Incidents: incidents, Shard: uint32(shard)})
 }
 
-// learn reports false if it cannot read the history.
-func (p *peers) learn(from ident.Node, encoded []byte) bool {
+// learn returns the shard that the history names.
+func (p *peers) learn(from ident.Node, encoded []byte) (_ ident.Shard, readable bool) {
 	var h pb.History
 	if h.UnmarshalVT(encoded) != nil {
-		return false
+		return 0, false
 	}
 	for _, d := range h.Deaths { // Cluster version 12 does not say whose they are.
 		if !d.Proven && len(d.Calls) > 0 && d.Calls[0] != 0 {
@@ -63,19 +75,56 @@ func (p *peers) learn(from ident.Node, encoded []byte) bool {
 		}
 	}
 	p.ledger.learn(h.Incidents)
-	return true
+	return ident.Shard(h.Shard), true
 }
 
 // Answer is the other end of [Config.Ask]. It does not block.
 func (g *Guard) Answer(from ident.Node, question []byte, answer func([]byte)) {
-	if g.peers.learn(from, question); g.ledger.hasSaved(from) {
-		answer(g.peers.encoded())
+	shard, _ := g.peers.learn(from, question)
+	over := g.peers.term(shard)
+	if over == nil && g.ledger.hasSaved(from) {
+		answer(g.peers.encoded(0))
 		return
 	}
 	go func() {
-		g.ledger.save()
-		answer(g.peers.encoded())
+		if !g.ledger.hasSaved(from) {
+			g.ledger.save()
+		}
+		if over != nil {
+			select {
+			case <-over:
+			case <-time.After(majorityPatience):
+				answer(g.peers.encoded(shard))
+				return
+			}
+		}
+		answer(g.peers.encoded(0))
 	}()
+}
+
+// term returns a channel that is closed once this node runs none of a shard's code, or nil if it runs none now.
+func (p *peers) term(shard ident.Shard) <-chan struct{} {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.hosting[shard]
+}
+
+// beginTerm notes that the node hosts a shard. A term is not over before the one that it follows.
+func (p *peers) beginTerm(shard ident.Shard) (end func()) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	earlier, over := p.hosting[shard], make(chan struct{})
+	p.hosting[shard] = over
+	return func() {
+		if earlier != nil {
+			<-earlier
+		}
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if close(over); p.hosting[shard] == over {
+			delete(p.hosting, shard)
+		}
+	}
 }
 
 // Review is for a node that is about to open its shards, and may not have known their replicas before.
@@ -109,7 +158,7 @@ func (p *peers) tell() {
 	}
 	for _, peer := range slices.Concat(p.shards()...) {
 		if had, _ := p.told.Swap(peer, findings); peer != p.self && had != findings {
-			p.exchange(peer, func(answered bool) {
+			p.exchange(peer, 0, func(answered bool) {
 				if !answered {
 					p.told.CompareAndDelete(peer, findings)
 				}
@@ -119,25 +168,27 @@ func (p *peers) tell() {
 }
 
 // Poll is for a shard's new host, for as long as ctx lasts. It may call the application once the channel is closed.
-func (g *Guard) Poll(ctx context.Context, replicas []ident.Node) <-chan struct{} {
-	decided := make(chan struct{})
+// It calls end when its calls have returned, or been abandoned.
+func (g *Guard) Poll(ctx context.Context, shard ident.Shard, replicas []ident.Node) (_ <-chan struct{}, end func()) {
+	decided, end := make(chan struct{}), g.peers.beginTerm(shard)
 	if g.cfg.Ask == nil || g.cfg.Launch == nil {
 		close(decided)
-		return decided
+		return decided, end
 	}
 	p := &poll{
-		peers: g.peers, replicas: replicas, began: time.Now(),
+		peers: g.peers, shard: shard, replicas: replicas, began: time.Now(),
 		heard: map[ident.Node]bool{g.cfg.Self: true}, asked: map[ident.Node]bool{},
 		answers: make(chan pollAnswer, len(replicas)),
 	}
 	p.askSilent()
 	go p.run(ctx, decided)
-	return decided
+	return decided, end
 }
 
 // poll is what a host has heard from one shard's replicas.
 type poll struct {
 	peers    *peers
+	shard    ident.Shard
 	replicas []ident.Node
 	began    time.Time
 	heard    map[ident.Node]bool
@@ -154,7 +205,7 @@ func (p *poll) askSilent() {
 	for _, peer := range p.replicas {
 		if !p.heard[peer] && !p.asked[peer] {
 			p.asked[peer] = true
-			p.peers.exchange(peer, func(answered bool) { p.answers <- pollAnswer{peer, answered} })
+			p.peers.exchange(peer, p.shard, func(answered bool) { p.answers <- pollAnswer{peer, answered} })
 		}
 	}
 }

@@ -90,7 +90,9 @@ type History struct {
 	Life      uint64      `protobuf:"fixed64,5,opt,name=life,proto3" json:"life,omitempty"`
 	Incidents []*Incident `protobuf:"bytes,6,rep,name=incidents,proto3" json:"incidents,omitempty"`
 	// In the data folder, the boot of the machine on which that process runs. It is zero if that is not known.
-	Boot          uint64 `protobuf:"fixed64,7,opt,name=boot,proto3" json:"boot,omitempty"`
+	Boot uint64 `protobuf:"fixed64,7,opt,name=boot,proto3" json:"boot,omitempty"`
+	// In a new host's poll, its shard. In the answer, the same if the peer may still be running that shard's code.
+	Shard         uint32 `protobuf:"varint,8,opt,name=shard,proto3" json:"shard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -170,6 +172,13 @@ func (x *History) GetIncidents() []*Incident {
 func (x *History) GetBoot() uint64 {
 	if x != nil {
 		return x.Boot
+	}
+	return 0
+}
+
+func (x *History) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
 	}
 	return 0
 }
@@ -368,7 +377,7 @@ var File_internal_host_guard_guardpb_guard_proto protoreflect.FileDescriptor
 
 const file_internal_host_guard_guardpb_guard_proto_rawDesc = "" +
 	"\n" +
-	"'internal/host/guard/guardpb/guard.proto\x12\x13keelhaul.quarantine\"\x90\x02\n" +
+	"'internal/host/guard/guardpb/guard.proto\x12\x13keelhaul.quarantine\"\xa6\x02\n" +
 	"\aHistory\x122\n" +
 	"\x06deaths\x18\x01 \x03(\v2\x1a.keelhaul.quarantine.DeathR\x06deaths\x120\n" +
 	"\x05hangs\x18\x02 \x03(\v2\x1a.keelhaul.quarantine.DeathR\x05hangs\x12\x1e\n" +
@@ -378,7 +387,8 @@ const file_internal_host_guard_guardpb_guard_proto_rawDesc = "" +
 	"\banswered\x18\x04 \x03(\x06R\banswered\x12\x12\n" +
 	"\x04life\x18\x05 \x01(\x06R\x04life\x12;\n" +
 	"\tincidents\x18\x06 \x03(\v2\x1d.keelhaul.quarantine.IncidentR\tincidents\x12\x12\n" +
-	"\x04boot\x18\a \x01(\x06R\x04boot\"\x89\x02\n" +
+	"\x04boot\x18\a \x01(\x06R\x04boot\x12\x14\n" +
+	"\x05shard\x18\b \x01(\rR\x05shard\"\x89\x02\n" +
 	"\bIncident\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x126\n" +
