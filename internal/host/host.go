@@ -271,7 +271,8 @@ func (h *Host) Lead(log journal.Log) {
 	defer h.leads.Done()
 
 	say := h.Env.Log.With("shard", log.Descriptor().Shard)
-	polled := h.Guard.Poll(log.Context(), log.Descriptor().Voters())
+	polled, end := h.Guard.Poll(log.Context(), log.Descriptor().Shard, log.Descriptor().Voters())
+	defer end()
 	for {
 		desc := log.Descriptor() // once, since it takes Raft's lock, and each turn asks for the hold
 		session, err := journal.Fence(h.quit, journal.Config{
