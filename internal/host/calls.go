@@ -291,10 +291,12 @@ func (sh *shard) try(s service, actor ident.Actor, timer string, call *pb.Timer,
 		}
 		// A provider that ignores its context is abandoned, or it would keep the slot for ever.
 		var r invoke.Return
+		sh.term.Count(+1)
 		r, found.err = sh.Guard.Await(ctx, &invoke.Call{
 			Code:  invoke.Code{Role: invoke.Provider, Name: call.Service},
 			Input: app.Input{Actor: actor, Body: call.Request}, Key: key, Crashed: crashed,
 		}, s.Timeout+sh.TurnTimeout)
+		sh.term.Count(-1)
 		found.untried = invoke.Is(found.err, invoke.BadRequest) || invoke.Is(found.err, invoke.Held)
 		found.result = r.Result
 	}

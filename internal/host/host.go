@@ -271,8 +271,7 @@ func (h *Host) Lead(log journal.Log) {
 	defer h.leads.Done()
 
 	say := h.Env.Log.With("shard", log.Descriptor().Shard)
-	polled, end := h.Guard.Poll(log.Context(), log.Descriptor().Shard, log.Descriptor().Voters())
-	defer end()
+	term := h.Guard.Poll(log.Context(), log.Descriptor().Shard, log.Descriptor().Voters())
 	for {
 		desc := log.Descriptor() // once, since it takes Raft's lock, and each turn asks for the hold
 		session, err := journal.Fence(h.quit, journal.Config{
@@ -292,8 +291,8 @@ func (h *Host) Lead(log journal.Log) {
 		}
 		say.Debug("hosting", "token", session.Token())
 		h.metrics.fences.Inc()
-		<-polled
-		h.serve(session)
+		<-term.Polled
+		h.serve(session, term)
 		if log.Context().Err() != nil || h.quit.Err() != nil {
 			return
 		}
@@ -301,8 +300,9 @@ func (h *Host) Lead(log journal.Log) {
 	}
 }
 
-func (h *Host) serve(session *journal.Session) {
+func (h *Host) serve(session *journal.Session, term *guard.Term) {
 	sh := newShard(h, session)
+	sh.term = term
 	var tasks sync.WaitGroup
 	tasks.Go(sh.scan.run)
 	tasks.Go(func() { fireTimers(sh) })

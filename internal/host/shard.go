@@ -11,6 +11,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
+	"github.com/keelhaul/keelhaul/internal/host/guard"
 	"github.com/keelhaul/keelhaul/internal/journal"
 )
 
@@ -22,6 +23,7 @@ const mailboxWeight = 8
 type shard struct {
 	*Host
 	session  *journal.Session
+	term     *guard.Term
 	outbox   *outbox
 	scan     *scan
 	timers   *timers

@@ -128,6 +128,7 @@ func (w *worker) run(sh *shard, owner callOwner) (r invoke.Return, err error) {
 	w.stage.Store(beforeBody)
 	w.vacate, w.call.Input.BodyRead = w.call.Input.BodyRead, w.bodyRead
 	w.shard, w.owner = sh, owner
+	sh.term.Count(+1)
 	w.alarm.set(sh.TurnTimeout)
 	returned := false
 	defer func() {
@@ -136,8 +137,10 @@ func (w *worker) run(sh *shard, owner callOwner) (r invoke.Return, err error) {
 			w.countHung(-1)
 			r, err = invoke.Return{}, errOverran
 		case !returned: // nothing can stop runtime.Goexit
+			sh.term.Count(-1)
 			go owner.takeOver(invoke.ErrGoexit)
 		default:
+			sh.term.Count(-1)
 			w.forget()
 		}
 	}()
@@ -166,7 +169,9 @@ func (w *worker) leaveBody() {
 }
 
 func (w *worker) overrun() {
+	term := w.shard.term
 	w.countHung(+1)
+	term.Count(-1)
 	w.owner.takeOver(errOverran)
 }
 

@@ -1,6 +1,6 @@
 # A trial and review of workers after a crash
 
-By somebody who wrote none of [530](530-go-in-workers-after-a-crash.md). The three mends below are the reviewer's, and have had no second reader.
+By somebody who wrote none of [530](530-go-in-workers-after-a-crash.md). The four mends below are the reviewer's, and have had no second reader.
 
 ## The trial
 
@@ -11,7 +11,7 @@ The check: each key's replies are exactly 1 to n, and its state, mail, timers an
 | --- | --- |
 | A send that calls `log.Fatal` or `os.Exit`, sent three times; a fatal read | 2 |
 | Fatal mail, timers and providers: exit, overflow, a panic in a goroutine. Then a rolling restart, and then a fix | 2, and none once parked. The fix applied each once |
-| A provider that leaks for seconds | **3**: see below |
+| A provider that leaks for seconds | **3**, before its mend |
 | A fatal timer with five replicas | 3 |
 | A send that hangs, spins or leaks | 0, 0, 1 |
 | A bad release rolled out and back | 2. The hour in workers outlasts the rollback |
@@ -40,10 +40,12 @@ On real nodes with 40 hungry clients, refusals ended about 25 s after two kills 
 
 **A `Setup` of over a minute stalled actors for 60 s of every 70,** for the hour. Now they wait for the first such start only.
 
-## What was not
+**A slow death outlasted a handover, and so killed three times.** A provider took seconds to use up the memory. The first victim restarted and got its shard back while the call still ran on the second.
+The quarantine passes that test. Now a former host answers a poll only once the shard's turns and attempts have returned or been abandoned, and until then counts as a death. That costs two atomic additions a turn, which was not measured.
 
-A provider took seconds to use up the memory, and ignored its context. The first victim restarted and got its shard back while the call still ran on the second, and so died twice.
-That is one death too many, and the open `TestBugSlowDeathOutlastsAHandover`. Telling peers of every call that is under way at a handover would send a returning zone's payments to workers.
+- Telling peers of each call under way at a handover would send a returning zone's payments to workers.
+- Waiting for `Host.Lead` to return was tried, and failed: it waits for neither turns nor attempts.
+- A provider that ignores its context can now delay a handover, or put the new host on workers until it returns, while one of the shard's replicas is down or has lately died.
 
 ## The replaced tests: agreed
 

@@ -169,3 +169,13 @@ func TestASlowDeathThatOutlastsAHandoverIsCounted(t *testing.T) {
 		}
 	})
 }
+
+// The same goes for a turn, which has not yet overrun.
+func TestASlowTurnThatOutlastsAHandoverIsCounted(t *testing.T) {
+	play(t, 3, func(t *testing.T, w world) {
+		send := func() { w.want(200, "")(w.send("a", "1", Later{By: "timer", Bug: "die just in time"})) }
+		if deaths := w.supervising(3*time.Minute, send); deaths > 2 {
+			t.Errorf("one message has killed %d times among three replicas", deaths)
+		}
+	})
+}

@@ -55,6 +55,9 @@ func (b Bug) bite() error {
 	case "die slowly":
 		time.Sleep(time.Second)
 		fatal.Die()
+	case "die just in time":
+		time.Sleep(1900 * time.Millisecond)
+		fatal.Die()
 	case "slow":
 		time.Sleep(1500 * time.Millisecond)
 	case "hang":

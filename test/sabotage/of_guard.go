@@ -61,7 +61,7 @@ var _ = guard([]safeguard{
 	{
 		name: "a new host waits for its poll",
 		file: "internal/host/host.go",
-		find: "<-polled", put: "if !BROKEN { <-polled }",
+		find: "<-term.Polled", put: "if !BROKEN { <-term.Polled }",
 		pkg: "test/poison", test: "TestANewHostRunsNothingBeforeItHasCountedTheDeaths",
 		unseen: "the answers come before the fence has committed",
 	},

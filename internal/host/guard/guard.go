@@ -9,13 +9,14 @@
 //
 // A death is any end that was not orderly, unless the machine has rebooted since and Go has reported no crash. Nobody
 // tells os.Exit from SIGKILL, or the culprit from what ran beside it, so a call leaves no trace, and a node that has no
-// incidents pays one load of a pointer. The loss of a zone is at most one death in each shard, and changes nothing.
+// incidents only counts it. The loss of a zone is at most one death in each shard, and changes nothing.
 // What a worker returns is used, so a needless suspicion costs only time.
 //
 //	guard.go    where a call runs
 //	verdict.go  what follows from the incidents that a node knows of
 //	ledger.go   those incidents, on its disk
 //	peers.go    how they spread, and why every new host knows enough
+//	term.go     whether a former host still runs a shard's code
 //	overruns.go calls that the node has abandoned, and spin.go those that take its processors
 //	bodies.go   clients' bodies that may do so
 package guard
@@ -128,9 +129,7 @@ func Open(c Config) *Guard {
 			return 0
 		},
 	)
-	g.peers = &peers{
-		ledger: g.ledger, self: c.Self, shards: c.Shards, ask: c.Ask, hosting: map[ident.Shard]chan struct{}{},
-	}
+	g.peers = &peers{ledger: g.ledger, self: c.Self, shards: c.Shards, ask: c.Ask}
 	g.common = newPools(c.Launch, func() { g.ledger.note(&pb.Incident{Kind: pb.Incident_CRASH}) })
 	g.suspects = newPools(c.Launch, nil)
 	if c.Launch != nil {

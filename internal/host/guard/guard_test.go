@@ -30,6 +30,7 @@ type world struct {
 	t        *testing.T
 	nodes    []*node
 	replicas []ident.Node
+	shards   ident.Shard // that have got a host; all have the same replicas
 	launches atomic.Int32
 	broken   atomic.Bool // no worker can start
 }
@@ -173,9 +174,8 @@ func (n *node) dieAndReturn() {
 // host returns how long the node has waited for its peers.
 func (n *node) host() time.Duration {
 	began := time.Now()
-	polled, end := n.guard.Load().Poll(n.life, 1, n.world.replicas)
-	defer end()
-	<-polled
+	n.world.shards++
+	<-n.guard.Load().Poll(n.life, n.world.shards, n.world.replicas).Polled
 	return time.Since(began)
 }
 

@@ -39,10 +39,8 @@ type peers struct {
 	shards func() [][]ident.Node
 	ask    func(peer ident.Node, question []byte, done func(answer []byte, err error))
 
-	told sync.Map // from an ident.Node to the count of this node's findings that it has, or is being told
-
-	mu      sync.Mutex
-	hosting map[ident.Shard]chan struct{} // each is closed when the shard's latest term here is over
+	told  sync.Map // from an ident.Node to the count of this node's findings that it has, or is being told
+	terms terms
 }
 
 // exchange tells a peer all that this node knows, and learns all that it does. done must not block.
@@ -81,8 +79,7 @@ func (p *peers) learn(from ident.Node, encoded []byte) (_ ident.Shard, readable 
 // Answer is the other end of [Config.Ask]. It does not block.
 func (g *Guard) Answer(from ident.Node, question []byte, answer func([]byte)) {
 	shard, _ := g.peers.learn(from, question)
-	over := g.peers.term(shard)
-	if over == nil && g.ledger.hasSaved(from) {
+	if !g.peers.terms.runs(shard) && g.ledger.hasSaved(from) {
 		answer(g.peers.encoded(0))
 		return
 	}
@@ -90,41 +87,11 @@ func (g *Guard) Answer(from ident.Node, question []byte, answer func([]byte)) {
 		if !g.ledger.hasSaved(from) {
 			g.ledger.save()
 		}
-		if over != nil {
-			select {
-			case <-over:
-			case <-time.After(majorityPatience):
-				answer(g.peers.encoded(shard))
-				return
-			}
+		if !g.peers.terms.outlasts(shard, majorityPatience) {
+			shard = 0
 		}
-		answer(g.peers.encoded(0))
+		answer(g.peers.encoded(shard))
 	}()
-}
-
-// term returns a channel that is closed once this node runs none of a shard's code, or nil if it runs none now.
-func (p *peers) term(shard ident.Shard) <-chan struct{} {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.hosting[shard]
-}
-
-// beginTerm notes that the node hosts a shard. A term is not over before the one that it follows.
-func (p *peers) beginTerm(shard ident.Shard) (end func()) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	earlier, over := p.hosting[shard], make(chan struct{})
-	p.hosting[shard] = over
-	return func() {
-		if earlier != nil {
-			<-earlier
-		}
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		if close(over); p.hosting[shard] == over {
-			delete(p.hosting, shard)
-		}
-	}
 }
 
 // Review is for a node that is about to open its shards, and may not have known their replicas before.
@@ -167,13 +134,14 @@ func (p *peers) tell() {
 	}
 }
 
-// Poll is for a shard's new host, for as long as ctx lasts. It may call the application once the channel is closed.
-// It calls end when its calls have returned, or been abandoned.
-func (g *Guard) Poll(ctx context.Context, shard ident.Shard, replicas []ident.Node) (_ <-chan struct{}, end func()) {
-	decided, end := make(chan struct{}), g.peers.beginTerm(shard)
+// Poll is for a shard's new host, for as long as ctx lasts.
+func (g *Guard) Poll(ctx context.Context, shard ident.Shard, replicas []ident.Node) *Term {
+	decided := make(chan struct{})
+	term := &Term{Polled: decided, shard: shard, hosting: ctx}
+	g.peers.terms.add(term)
 	if g.cfg.Ask == nil || g.cfg.Launch == nil {
 		close(decided)
-		return decided, end
+		return term
 	}
 	p := &poll{
 		peers: g.peers, shard: shard, replicas: replicas, began: time.Now(),
@@ -182,7 +150,7 @@ func (g *Guard) Poll(ctx context.Context, shard ident.Shard, replicas []ident.No
 	}
 	p.askSilent()
 	go p.run(ctx, decided)
-	return decided, end
+	return term
 }
 
 // poll is what a host has heard from one shard's replicas.
