@@ -8,14 +8,17 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/env"
 	"github.com/keelhaul/keelhaul/test/memcluster"
 )
 
@@ -207,8 +210,18 @@ func TestWrongNameConvertsNothing(t *testing.T) {
 func TestRecoveryNeedsNoMajorityOfTheNewRelease(t *testing.T) {
 	afterAStop(t, 4, func(t *testing.T, s *stop) {
 		asked, other := s.Nodes[0], s.Nodes[1]
+		var slow atomic.Bool // the other's next sync is, so that it opens its disk after the one that is asked
+		other.Tune = func(e *env.Env) {
+			e.FS = errorfs.Wrap(e.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if op.Kind == errorfs.OpFileSync && slow.Swap(false) {
+					time.Sleep(2 * time.Second)
+				}
+				return nil
+			}))
+		}
 		s.start(asked, other)
 		s.wantWaiting(asked, "`keelhaul recover`")
+		slow.Store(true)
 		post := func(n *memcluster.Node, path, body string) (int, string) {
 			status, answer := paysTwiceAsk(s.Cluster, n, "POST", "/v1/cluster/"+path, "", body)
 			return status, string(answer)
