@@ -17,6 +17,7 @@ import (
 	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/test/memcluster"
+	"github.com/keelhaul/keelhaul/test/memnet"
 )
 
 // These stories are about who converts its folder when, so the folders only bear an earlier
@@ -205,8 +206,18 @@ func TestWrongNameConvertsNothing(t *testing.T) {
 
 // Both survivors wait. The one that is asked must not take the other for lost.
 func TestRecoveryNeedsNoMajorityOfTheNewRelease(t *testing.T) {
+	t.Run("near", func(t *testing.T) { recoverTwoSurvivors(t, 0) })
+	// Near ones may meet before the first request, whether the node waits for that or not.
+	t.Run("far apart", func(t *testing.T) { recoverTwoSurvivors(t, 50*time.Millisecond) })
+}
+
+func recoverTwoSurvivors(t *testing.T, delay time.Duration) {
 	afterAStop(t, 4, func(t *testing.T, s *stop) {
 		asked, other := s.Nodes[0], s.Nodes[1]
+		if delay > 0 {
+			both := []string{asked.IP, other.IP}
+			s.Net.Degrade(both, both, memnet.Conditions{Delay: delay})
+		}
 		s.start(asked, other)
 		s.wantWaiting(asked, "`keelhaul recover`")
 		post := func(n *memcluster.Node, path, body string) (int, string) {

@@ -54,7 +54,7 @@ var _ = guard([]safeguard{
 		name: "hosting: a move must gain something",
 		file: "internal/cluster/placement/hosting.go",
 		find: "h.reached <= limit && worth", put: "(BROKEN || h.reached <= limit) && worth",
-		test:   "TestSteadyConditionsComeToRest",
+		test:   "TestHostBalancer",
 		unseen: "it only costs time",
 	},
 	{
