@@ -180,6 +180,7 @@ func (c *cli) promoteCommand() *cobra.Command {
 		Long: `Promote seals the archive, and opens the standby at its newest cut. All that the primary
 did after that cut is lost, and calls are held until "keelhaul calls release". It cannot
 be undone. Once the seal is written the standby needs no command, and this may be repeated.
+A cluster that serves already refuses it, unless --replaces names the primary that it had.
 
 The primary stops for good when it reads the seal, but one that runs and cannot reach the
 archive goes on working. So stop all of its nodes, or make sure that they are down, and
@@ -191,6 +192,7 @@ say so with --primary-is-down. Without that, promote only shows what it would lo
 	flags.BoolVar(&request.PrimaryIsDown, "primary-is-down", false, "your word that no node of the primary runs")
 	flags.BoolVar(&request.ReleaseCalls, "release-calls", false,
 		"let calls leave at once, although some may repeat those of lost turns")
+	flags.StringVar(&request.Replaces, "replaces", "", "the `id` of the primary, which must be this standby's")
 	flags.DurationVar(&wait, "wait", 10*time.Minute, "how long to wait for the cluster to serve")
 	cut.addAt(flags)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -202,6 +204,7 @@ say so with --primary-is-down. Without that, promote only shows what it would lo
 			return err
 		}
 		if s.State != api.StandbyPromoted {
+			request.Replaces = cmp.Or(request.Replaces, s.Primary) // so that this run may repeat its request
 			table := tabwriter.NewWriter(c.log, 0, 0, 2, ' ', 0)
 			showStandby(table, s)
 			_ = table.Flush() // as with any other line of the log

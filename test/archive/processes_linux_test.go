@@ -245,7 +245,10 @@ func TestAStandbyTakesOverFromS3(t *testing.T) {
 	stopLoad()
 	const promote = "promote --primary-is-down --timeout 2m"
 	west.killAt(promote, "is sealed")
-	west.keelhaul(promote, 0, "serves", "calls release")
+	var standby api.StandbyStatus
+	must.Do(t, json.Unmarshal([]byte(west.keelhaul("standby status --json", 0)), &standby))
+	west.keelhaul(promote+" --replaces "+standby.Primary, 0, "serves", "calls release")
+	west.keelhaul(promote, 1, "this cluster is a primary")
 	west.keelhaul("archive status "+place, 0, "Handed over to")
 	west.wantCut(west.newestCut(place), recorder, began)
 

@@ -113,6 +113,10 @@ func (s *story) promote(body string) {
 	s.wantReady()
 }
 
+func replacing(primary string) string {
+	return fmt.Sprintf(`{"primary_is_down": true, "replaces": %q}`, primary)
+}
+
 func (s *story) wantReady() {
 	s.t.Helper()
 	for began := time.Now(); ; time.Sleep(100 * time.Millisecond) {
@@ -184,8 +188,12 @@ func TestAStandbyServesOnlyOnceItIsPromoted(t *testing.T) {
 			s.t.Errorf("the standby is said to be %v s late", lag)
 		}
 		asked := time.Now()
+		ofAnother := replacing(w.view().ID)
+		w.want(http.StatusConflict, "nothing was promoted", http.MethodPost, promotePath, "", ofAnother)
 		w.promote(isDown)
-		w.promote(isDown)
+		w.promote(replacing(w.status().Primary))
+		w.want(http.StatusConflict, "this cluster is a primary", http.MethodPost, promotePath, "", isDown)
+		w.want(http.StatusConflict, "nothing was promoted", http.MethodPost, promotePath, "", ofAnother)
 		w.wantFees(s.sent)
 		view := w.view()
 		if view.CallsHeld == "" || len(view.BreaksMs) != 1 || view.BreaksMs[0] < asked.UnixMilli() {
@@ -544,7 +552,7 @@ func TestAPromotionMayGoBackToAnEarlierCut(t *testing.T) {
 				w.wantFees(fees)
 				w.want(http.StatusOK, `"position":0`, http.MethodGet, "/v1/actors/shipment/mistake", "", "")
 				w.want(http.StatusConflict, "cannot be changed", http.MethodPost, promotePath, "",
-					`{"primary_is_down": true, "at_ms": 1}`)
+					fmt.Sprintf(`{"primary_is_down": true, "at_ms": 1, "replaces": %q}`, w.status().Primary))
 			})
 		})
 	}

@@ -91,6 +91,13 @@ var _ = guard([]safeguard{
 		unseen: noStandby,
 	},
 	{
+		name: "standby: a primary that was one does not say that it has been promoted",
+		file: "internal/archive/standby/promote.go",
+		find: `case replaces == "" && !t.StandsBy():`, put: `case !BROKEN && replaces == "" && !t.StandsBy():`,
+		pkg: "test/archive", test: "TestAStandbyServesOnlyOnceItIsPromoted",
+		unseen: noStandby,
+	},
+	{
 		name: "standby: a promotion needs the primary to have agreed",
 		file: "internal/archive/standby/promote.go",
 		find: "case !last.Followed:", put: "case !BROKEN && !last.Followed:",

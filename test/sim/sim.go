@@ -64,6 +64,8 @@ type simulation struct {
 	running  sync.WaitGroup   // processes, crashed ones included
 	lying    atomic.Bool      // gossip is
 
+	standbyOf string // the id of the primary, if it was founded as a standby
+
 	pressure  *pressure.Load // nil if the scenario has none
 	hoarding  atomic.Bool    // it is keeping the disks full
 	hostile   *hostile.Load  // nil if the scenario has none

@@ -144,6 +144,7 @@ func (s *simulation) foundStandby(ctx context.Context, of *membucket.Bucket) (sh
 	for wake.After(ctx, time.Second) {
 		request, err := backup.StandbyInit(ctx, archive.In(of), "/archive", 0, api.Init{Nodes: s.Nodes})
 		if err == nil {
+			s.standbyOf = request.Restore.Standby.Primary
 			return len(request.Restore.Standby.Edges),
 				s.request(http.MethodPost, s.machines[0].url()+"/v1/cluster/init", wholeWithin, request, nil)
 		}
@@ -306,7 +307,7 @@ func rowsOf(d *store.Disk, r ident.Range) membucket.Rows {
 }
 
 func (s *simulation) promote() error {
-	order := api.Promote{PrimaryIsDown: true, ReleaseCalls: true}
+	order := api.Promote{PrimaryIsDown: true, ReleaseCalls: true, Replaces: s.standbyOf}
 	return s.request(http.MethodPost, s.machines[0].url()+"/v1/standby/promote", 5*time.Second, order, nil)
 }
 

@@ -24,6 +24,9 @@ func (a *Agent) Promote(ctx context.Context, asked api.Promote) (api.CutTimes, e
 		return api.CutTimes{}, api.Errorf(api.CodeInvalid, "a primary that cannot reach the archive goes on working, "+
 			"so a promotion needs your word that every one of its nodes is stopped")
 	}
+	if err := checkMeant(t, asked.Replaces); err != nil {
+		return api.CutTimes{}, err
+	}
 	sealed := t.Standby.Promoted
 	if t.StandsBy() {
 		seal, err := a.seal(ctx, t, asked)
@@ -38,6 +41,20 @@ func (a *Agent) Promote(ctx context.Context, asked api.Promote) (api.CutTimes, e
 			"which cannot be changed", archive.Stamp(time.UnixMilli(sealed.UntilMs)))
 	}
 	return sealed, nil
+}
+
+// checkMeant keeps an order that was meant for another cluster from passing as a repeat of this one's promotion.
+func checkMeant(t *placement.Table, replaces string) error {
+	switch s := t.Standby; {
+	case replaces == "" && !t.StandsBy():
+		return api.Errorf(api.CodeConflict, "nothing was promoted: this cluster is a primary, which replaced cluster "+
+			"%s from the cut at %s; check --url, or if you mean that promotion, add --replaces %[1]s",
+			s.Primary, archive.Stamp(time.UnixMilli(s.Promoted.UntilMs)))
+	case replaces != "" && replaces != s.Primary:
+		return api.Errorf(api.CodeConflict, "nothing was promoted: this cluster was founded as the standby of "+
+			"cluster %s, and not of %.64q; check --url", s.Primary, replaces)
+	}
+	return nil
 }
 
 const notAgreed = "the primary has not yet agreed to have a standby"

@@ -69,6 +69,8 @@ type Promote struct {
 	// AtMs, unless zero, chooses the last cut by that time in place of the newest.
 	AtMs         int64 `json:"at_ms,omitempty"`
 	ReleaseCalls bool  `json:"release_calls,omitempty"`
+	// Replaces is the id of the primary. Only a request that has it can be told to be a repeat once the cluster serves.
+	Replaces string `json:"replaces,omitempty"`
 }
 
 // StandbyState is where a standby is in its life.

@@ -42,8 +42,11 @@ def crowd():
     def watch(key):
         conn = http.client.HTTPConnection("127.0.0.1", 7701)
         while True:
-            conn.request("GET", f"/v1/actors/shipment/{key}/watch?from=1")
-            conn.getresponse().read()
+            try:
+                conn.request("GET", f"/v1/actors/shipment/{key}/watch?from=1")
+                conn.getresponse().read()
+            except (OSError, http.client.HTTPException):  # as when the nodes are stopped at the end
+                conn.close()
             time.sleep(random.uniform(1, 2))
     for i in range(0 if CONTROL else 600):
         threading.Thread(target=watch, args=[f"more{i}"], daemon=True).start()
