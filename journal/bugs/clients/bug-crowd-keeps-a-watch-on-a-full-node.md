@@ -11,3 +11,4 @@
 **What was tried.** To end them all stopped clients' sends. So did [ending those on which one watch is refused twice](bug-refused-watches-of-one-actor-stop-sends.md). A limit for each token or address is untried.
 
 **Test.** [The tester's script](../../../test/bugs/real/crowd_keeps_a_watch_on_a_full_node/run.py), which is expected to fail, and depends on real time.
+Its crowd used to raise exceptions when the nodes were stopped at the end, so `make bugs` reported "failed for another reason" although the bug had shown. The crowd now connects again instead.
