@@ -1,7 +1,7 @@
 # Gathering plain requests
 
 **Problem.** By plain HTTP, three nodes on 12 cores take about 75,000 events a second on uniform keys and 49,000 on Zipf keys. The aims are 150,000 and 100,000.
-**Both are missed.** What is described here gains a fifth. It is kept in the history, as 3e81f1bb, and is not in the release: it has not been through the simulator.
+**Both are missed.** What is described here gains a fifth. It was first kept only in the history, as 3e81f1bb, and landed after a review and the simulator.
 
 ## Zipf keys are not slower
 
