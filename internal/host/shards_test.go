@@ -128,7 +128,8 @@ func (s *shards) start(definitions []actor.Definition, providers ...actor.Provid
 	e := s.node.Env
 	e.Log = slog.New(slog.DiscardHandler)
 	h := host.New(host.Config{
-		Env: e, Name: "host", Types: types, Services: services, DB: s.node.Disk.DB, Fail: func(err error) { s.t.Error(err) },
+		Env: e, Name: "host", Types: types, Services: services, DB: coldStore{s.node.Disk.DB},
+		Fail:           func(err error) { s.t.Error(err) },
 		ClusterVersion: func() uint32 { return cmp.Or(s.version.Load(), journal.Version) }, Retention: func() time.Duration { return s.retention },
 		Lineage: func() ident.Cluster { return scopedLineage },
 		Deliver: host.Singly(s.deliver), Peers: s.ask, Recovered: s.recovered,
