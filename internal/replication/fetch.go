@@ -235,6 +235,9 @@ func (g *group) awaitTurn(ctx context.Context) (done func()) {
 		select {
 		case <-ticket.called:
 			s.throttle.wait(ctx, 0)
+			// A full store would stop the node's one writer, and with it the shards that clients are waiting for.
+			for s.Disk.DB.FlushesLag() && g.atLeisure.Load() && wake.After(ctx, tickEvery/5) {
+			}
 			s.Queue.Yield()
 			return func() { s.catchingUp.leave(ticket) }
 		case <-g.progressed:

@@ -50,6 +50,31 @@ func TestReturningReplicaCatchesUpAtOnce(t *testing.T) {
 	}
 }
 
+// All of a node's shards share one writer, so a wait of that would hold up those that have caught up.
+func TestCatchUpMakesNoWriteWaitForTheStore(t *testing.T) {
+	for name, cells := range map[string]int{"new rows fill the memtable": 800, "rewritten ones fill the log": 8} {
+		t.Run(name, func(t *testing.T) {
+			config := rig.Config{Nodes: 3, Replicas: 3, Tune: func(c *replication.Config) { c.LogBytes = 1 << 30 }}
+			inWorld(t, config, func(t *testing.T, w *world) {
+				l, back := w.Prefer(w.Nodes[0], rig.Shard), w.Nodes[2]
+				back.Crash()
+				for range 800 / cells {
+					w.fill(l, cells, 64<<10)
+				}
+				back.DelayFlushes(100 * time.Millisecond)
+				back.Restart()
+				w.Await("it to catch up", func() bool {
+					return statusOf(back, rig.Shard).Applied == statusOf(w.Nodes[0], rig.Shard).Applied
+				})
+				waited := back.Metric("keelhaul_disk_write_wait_seconds_total")
+				if fetched := back.Metric("keelhaul_replication_fetched_bytes_total"); waited > 0 || fetched < 40<<20 {
+					t.Errorf("its writes waited %.1f s, while it fetched %.0f bytes", waited, fetched)
+				}
+			})
+		})
+	}
+}
+
 // Nothing would put it in doubt again, so its shard would be a copy short and be called whole.
 func TestReplicaThatHasCaughtUpIsNotPutOffAgain(t *testing.T) {
 	inWorld(t, three, func(t *testing.T, w *world) {

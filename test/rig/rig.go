@@ -67,6 +67,7 @@ type Node struct {
 	transport       *transport.Transport
 	syncDelay       atomic.Int64
 	compactionDelay atomic.Int64
+	flushDelay      atomic.Int64
 	stagingDelay    atomic.Int64
 	bytesPerSecond  atomic.Int64
 	leads           map[ident.Shard]*replication.Lead // guarded by rig.mu
@@ -229,6 +230,9 @@ func (n *Node) DelaySyncs(d time.Duration) { n.syncDelay.Store(int64(d)) }
 // DelayCompactions makes each file that a compaction or a merge of runs writes take that long.
 func (n *Node) DelayCompactions(d time.Duration) { n.compactionDelay.Store(int64(d)) }
 
+// DelayFlushes makes each file of a flush take that long.
+func (n *Node) DelayFlushes(d time.Duration) { n.flushDelay.Store(int64(d)) }
+
 // DelayStaging makes each file of a snapshot take that long.
 func (n *Node) DelayStaging(d time.Duration) { n.stagingDelay.Store(int64(d)) }
 
@@ -240,6 +244,8 @@ type slowTables struct {
 func (s slowTables) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if category == "pebble-compaction" || category == runs.Rewriting {
 		time.Sleep(time.Duration(s.node.compactionDelay.Load()))
+	} else if category == "flush" {
+		time.Sleep(time.Duration(s.node.flushDelay.Load()))
 	} else if category == disk.Receiving && (strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, runs.Suffix)) {
 		time.Sleep(time.Duration(s.node.stagingDelay.Load()))
 	}
@@ -253,13 +259,16 @@ func (n *Node) delay(op errorfs.Op) error {
 	return nil
 }
 
-// Metric reads one of the node's counters or gauges.
-func (n *Node) Metric(name string) float64 {
+// Metric reads one of the node's counters or gauges, summed over its labels.
+func (n *Node) Metric(name string) (sum float64) {
 	families, err := n.Env.Metrics.Gather()
 	n.rig.Must(err)
 	for _, f := range families {
 		if f.GetName() == name {
-			return f.Metric[0].GetCounter().GetValue() + f.Metric[0].GetGauge().GetValue()
+			for _, m := range f.Metric {
+				sum += m.GetCounter().GetValue() + m.GetGauge().GetValue()
+			}
+			return sum
 		}
 	}
 	n.rig.t.Fatalf("no metric %s", name)

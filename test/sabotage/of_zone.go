@@ -30,6 +30,20 @@ var _ = guard([]safeguard{
 		unseen: "it costs only time",
 	},
 	{
+		name: "catch-up: it waits for the flushes",
+		file: "internal/replication/fetch.go",
+		find: "for s.Disk.DB.FlushesLag() &&", put: "for !BROKEN && s.Disk.DB.FlushesLag() &&",
+		test:   "TestCatchUpMakesNoWriteWaitForTheStore",
+		unseen: "it only costs time",
+	},
+	{
+		name: "catch-up: it waits for the checkpoint",
+		file: "internal/storage/disk/behind.go",
+		find: "|| nearBrake(s.log)", put: "|| !BROKEN && nearBrake(s.log)",
+		pkg: "internal/replication", test: "TestCatchUpMakesNoWriteWaitForTheStore",
+		unseen: "it only costs time",
+	},
+	{
 		name: "pressure: an overloaded node limits its copies",
 		file: "internal/replication/pressure.go",
 		find: "busy || overloaded", put: "busy || overloaded && !BROKEN",
