@@ -24,6 +24,9 @@ const (
 	// A node is grey if it is worse by these factors, and bad enough to do harm.
 	greySlowdown, greySyncs = 3, 10
 	greyWaiting, greySync   = 0.5, 100 * time.Millisecond
+
+	// robbedSlowdown is that of a node with a third of its time stolen.
+	robbedSlowdown = 1.5
 )
 
 // starved reports whether a node is slowed down so many times as much as the median, and not for doing more work.
@@ -37,6 +40,11 @@ func (ss samples) grey(n ident.Node) bool { return ss.starved(n) || ss.slowDisk(
 func (ss samples) starved(n ident.Node) bool {
 	last := ss[max(0, len(ss)-starvedSamples):]
 	return count(last, func(s judged) bool { return s.starved(n, greySlowdown) }) == starvedSamples
+}
+
+// robbed reports whether a node is lastingly starved, though perhaps not enough to be grey.
+func (ss samples) robbed(n ident.Node) bool {
+	return count(ss, func(s judged) bool { return s.starved(n, robbedSlowdown) }) >= window-1
 }
 
 // slowDisk allows for one sample in which no sync has ended.

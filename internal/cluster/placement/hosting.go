@@ -231,16 +231,26 @@ func (r *round) goHome(all bool) {
 }
 
 // level relieves the nodes that stand out. Each hand-over stops its shard for a moment, so few are made at once.
+// But on a robbed node every commit is slower than a hand-over, so that one sheds all that its peers will take.
 func (r *round) level() {
 	for _, from := range r.nodes {
-		if from.moved || len(r.changes) >= max(4, len(r.nodes)/8) {
-			continue
-		}
-		for h := r.relief(from, 1); h != nil && h.shard != nil; h = h.after {
-			r.move(h.shard, h.to)
-			r.departures.note(h.shard.ID, r.now)
+		if r.samples.robbed(from.id) {
+			for r.relieve(from) {
+			}
+		} else if !from.moved && len(r.changes) < max(4, len(r.nodes)/8) {
+			r.relieve(from)
 		}
 	}
+}
+
+// relieve reports whether it has found a way to take load off a node.
+func (r *round) relieve(from *hostLoad) bool {
+	last := r.relief(from, 1)
+	for h := last; h != nil && h.shard != nil; h = h.after {
+		r.move(h.shard, h.to)
+		r.departures.note(h.shard.ID, r.now)
+	}
+	return last != nil
 }
 
 // A hop passes a shard on, after the hop that brought its host another. The first has no shard.
