@@ -64,6 +64,12 @@ func (q *Queue) isShort(c cause) bool {
 	return time.Since(time.Unix(0, q.shortAt[c].Load())) < overloadLasts
 }
 
+// Strained reports whether the node is overloaded for want of something of its own. Slow commits are not that:
+// they come of any replica in a quorum, and would be as slow under another host.
+func (q *Queue) Strained() bool {
+	return q.isShort(processors) || q.isShort(memory) || q.isShort(compaction)
+}
+
 // Overload says what the node is short of and what is waiting. It is nil if all is well.
 func (q *Queue) Overload() *api.Overload {
 	o := new(api.Overload)

@@ -68,6 +68,19 @@ func TestAFloodIsRefusedInTimeReportedAndForgotten(t *testing.T) {
 	})
 }
 
+func TestOnlyAShortageOfItsOwnStrainsANode(t *testing.T) {
+	inDebt(t, nil, func(t *testing.T, q *Queue, _ *atomic.Int64) {
+		q.Refused(ErrDisks)
+		if q.Overload() == nil || q.Strained() {
+			t.Errorf("with slow commits the report is %+v, and strained is %v", q.Overload(), q.Strained())
+		}
+		q.Refused(ErrMemory)
+		if !q.Strained() {
+			t.Error("a want of memory is no strain")
+		}
+	})
+}
+
 func TestARequestWithNoTimeLeftIsNoSignOfOverload(t *testing.T) {
 	inDebt(t, nil, func(t *testing.T, q *Queue, _ *atomic.Int64) {
 		hasty := func() *api.Error {

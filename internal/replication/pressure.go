@@ -5,7 +5,7 @@ import "time"
 // busyShare of its processors in use is where a node's waits begin to grow.
 const busyShare = 0.6
 
-// pressure tells whether a node is short of processors, or overloaded for any reason. It is the ticker's own.
+// pressure tells whether a node is short of processors, or of anything else of its own. It is the ticker's own.
 type pressure struct {
 	at     time.Time
 	worked time.Duration // by [env.Env.Busy], then

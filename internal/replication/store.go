@@ -256,7 +256,7 @@ func (s *Store) tickLoop() {
 		if now%beat == 0 {
 			s.health.syncs.note(s.Disk.SyncTime())
 			if s.Env.Busy != nil {
-				overloaded := s.Queue != nil && s.Queue.Overload() != nil
+				overloaded := s.Queue != nil && s.Queue.Strained() // slow commits need the catch-up most
 				s.pressure.note(time.Now(), s.Env.Busy(), overloaded)
 				s.throttle.review(s.pressure.pressed, overloaded || s.scheduler.policy.busy())
 			}

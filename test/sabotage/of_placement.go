@@ -128,6 +128,20 @@ var _ = guard([]safeguard{
 		unseen: "it only costs time",
 	},
 	{
+		name: "hosting: a robbed node sheds without pause",
+		file: "internal/cluster/placement/hosting.go",
+		find: "if r.samples.robbed(from.id) {", put: "if !BROKEN && r.samples.robbed(from.id) {",
+		test:   "TestHostBalancer",
+		unseen: "it only costs time",
+	},
+	{
+		name: "hosting: a host is not blamed for slow commits",
+		file: "internal/cluster/directory/hosting.go",
+		find: "&& !c.SlowCommits", put: "&& (BROKEN || !c.SlowCommits)",
+		test:   "TestSlowCommitsAreNoOverloadOfTheHost",
+		unseen: "it only costs time",
+	},
+	{
 		name: "hosting: a node that does the most work is not starved",
 		file: "internal/cluster/placement/grey.go",
 		find: "h.Running <= 1.25*s.median.Running", put: "(BROKEN || h.Running <= 1.25*s.median.Running)",

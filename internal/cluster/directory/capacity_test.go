@@ -9,6 +9,19 @@ import (
 	"github.com/keelhaul/keelhaul/internal/cluster/placement"
 )
 
+// They come of any replica, so the balancer must not blame the host. But the planner adds no replica to such a node.
+func TestSlowCommitsAreNoOverloadOfTheHost(t *testing.T) {
+	before := readings{1: {Overloaded: true}, 2: {Overloaded: true}}
+	now := readings{1: {UptimeNs: 1, Overloaded: true}, 2: {UptimeNs: 1, Overloaded: true, SlowCommits: true}}
+	if health := now.since(before).Health; !health[1].Overloaded || health[2].Overloaded {
+		t.Errorf("the balancer is told %+v", health)
+	}
+	meter := capacityMeter{before: before}
+	if got := meter.next(&placement.Table{Members: []placement.Member{{ID: 2}}}, now)[2]; !got.Overloaded {
+		t.Errorf("the planner is told %+v", got)
+	}
+}
+
 func TestOnlyANodeThatSaysNothingOfItsDiskIsUnmeasured(t *testing.T) {
 	table := &placement.Table{Members: []placement.Member{{ID: 1}}, Shards: []placement.Shard{{Replicas: []ident.Node{1}}}}
 	for _, c := range []struct {

@@ -72,8 +72,9 @@ type Load interface {
 	Turns(tell func(ident.Shard, ident.Token, uint64))
 	// Sweeps tells of each whether its sweep of old values has ended, if that is known yet.
 	Sweeps(tell func(slices ident.Range, epoch uint32, ended bool))
-	// Overloaded reports whether it has lately refused work, or kept some waiting for long.
-	Overloaded() bool
+	// Overloaded reports whether it has lately refused work, or kept some waiting for long, and whether it
+	// was short of something of its own.
+	Overloaded() (overloaded, strained bool)
 	// Outdated reports whether the node's release may be unable to read some stored values, and in which shards of other nodes it has found such.
 	Outdated() (bool, []ident.Shard)
 }

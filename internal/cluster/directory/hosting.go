@@ -74,7 +74,8 @@ func (now readings) since(before readings) placement.Sample {
 			continue
 		}
 		elapsed := time.Duration(c.UptimeNs - was.UptimeNs)
-		health := placement.Health{Waiting: max(0, float64(c.WaitedNs-was.WaitedNs)/float64(elapsed)), Overloaded: c.Overloaded}
+		health := placement.Health{Waiting: max(0, float64(c.WaitedNs-was.WaitedNs)/float64(elapsed))}
+		health.Overloaded = c.Overloaded && !c.SlowCommits
 		health.Running = max(0, float64(c.RanNs-was.RanNs)/float64(elapsed))
 		if busy := c.Usage.GetBusyNs(); busy > 0 { // which is the mean of its cores
 			health.Cores = float64(c.RanNs) / float64(busy)
@@ -111,9 +112,10 @@ func (d *Directory) counters() *pb.Counters {
 		waited, ran := d.Env.Waited()
 		c.WaitedNs, c.RanNs = int64(waited), int64(ran)
 	}
-	c.Overloaded = d.Load != nil && d.Load.Overloaded()
 	c.Usage = d.usage()
 	if d.Load != nil {
+		overloaded, strained := d.Load.Overloaded()
+		c.Overloaded, c.SlowCommits = overloaded, overloaded && !strained
 		c.Sweeps = d.sweeps()
 		outdated, shards := d.Load.Outdated()
 		c.ReadsAll, c.Outdated = !outdated, outdated

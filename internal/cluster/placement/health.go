@@ -18,7 +18,7 @@ type Health struct {
 	Cores float64
 	// Sync is the mean time of its log's syncs, or zero if there were none.
 	Sync time.Duration
-	// Overloaded says that its admission queue kept work waiting, or refused some.
+	// Overloaded says that its admission queue kept work waiting, or refused some, for want of something of its own.
 	Overloaded bool
 	// ReadsAll says that its release reads all that any other can have stored, and Outdated that it does not. It may have said neither.
 	ReadsAll, Outdated bool

@@ -2355,17 +2355,18 @@ func (x *Answer) GetMostReplicas() uint32 {
 
 // Counters are a node's totals so far. Two readings give its health, and its shards' rates.
 type Counters struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	UptimeNs   int64                  `protobuf:"varint,1,opt,name=uptime_ns,json=uptimeNs,proto3" json:"uptime_ns,omitempty"`
-	WaitedNs   int64                  `protobuf:"varint,2,opt,name=waited_ns,json=waitedNs,proto3" json:"waited_ns,omitempty"` // for a processor, by all its threads
-	RanNs      int64                  `protobuf:"varint,230,opt,name=ran_ns,json=ranNs,proto3" json:"ran_ns,omitempty"`
-	Syncs      int64                  `protobuf:"varint,3,opt,name=syncs,proto3" json:"syncs,omitempty"`
-	SyncingNs  int64                  `protobuf:"varint,4,opt,name=syncing_ns,json=syncingNs,proto3" json:"syncing_ns,omitempty"`
-	Overloaded bool                   `protobuf:"varint,5,opt,name=overloaded,proto3" json:"overloaded,omitempty"` // at the moment
-	Usage      *Usage                 `protobuf:"bytes,220,opt,name=usage,proto3" json:"usage,omitempty"`
-	Tallies    []*Tally               `protobuf:"bytes,6,rep,name=tallies,proto3" json:"tallies,omitempty"`
-	Sweeps     []*Sweep               `protobuf:"bytes,65,rep,name=sweeps,proto3" json:"sweeps,omitempty"`
-	IdledNs    int64                  `protobuf:"varint,7,opt,name=idled_ns,json=idledNs,proto3" json:"idled_ns,omitempty"` // by the processors that it may use; zero if not known
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	UptimeNs    int64                  `protobuf:"varint,1,opt,name=uptime_ns,json=uptimeNs,proto3" json:"uptime_ns,omitempty"`
+	WaitedNs    int64                  `protobuf:"varint,2,opt,name=waited_ns,json=waitedNs,proto3" json:"waited_ns,omitempty"` // for a processor, by all its threads
+	RanNs       int64                  `protobuf:"varint,230,opt,name=ran_ns,json=ranNs,proto3" json:"ran_ns,omitempty"`
+	Syncs       int64                  `protobuf:"varint,3,opt,name=syncs,proto3" json:"syncs,omitempty"`
+	SyncingNs   int64                  `protobuf:"varint,4,opt,name=syncing_ns,json=syncingNs,proto3" json:"syncing_ns,omitempty"`
+	Overloaded  bool                   `protobuf:"varint,5,opt,name=overloaded,proto3" json:"overloaded,omitempty"`                      // at the moment
+	SlowCommits bool                   `protobuf:"varint,8,opt,name=slow_commits,json=slowCommits,proto3" json:"slow_commits,omitempty"` // it is so only because a shard's replicas save too slowly
+	Usage       *Usage                 `protobuf:"bytes,220,opt,name=usage,proto3" json:"usage,omitempty"`
+	Tallies     []*Tally               `protobuf:"bytes,6,rep,name=tallies,proto3" json:"tallies,omitempty"`
+	Sweeps      []*Sweep               `protobuf:"bytes,65,rep,name=sweeps,proto3" json:"sweeps,omitempty"`
+	IdledNs     int64                  `protobuf:"varint,7,opt,name=idled_ns,json=idledNs,proto3" json:"idled_ns,omitempty"` // by the processors that it may use; zero if not known
 	// A node from before cluster version 12 says none of these.
 	ReadsAll      bool     `protobuf:"varint,240,opt,name=reads_all,json=readsAll,proto3" json:"reads_all,omitempty"` // its release reads all that any recorded one can have stored
 	Outdated      bool     `protobuf:"varint,241,opt,name=outdated,proto3" json:"outdated,omitempty"`                 // it does not
@@ -2442,6 +2443,13 @@ func (x *Counters) GetSyncingNs() int64 {
 func (x *Counters) GetOverloaded() bool {
 	if x != nil {
 		return x.Overloaded
+	}
+	return false
+}
+
+func (x *Counters) GetSlowCommits() bool {
+	if x != nil {
+		return x.SlowCommits
 	}
 	return false
 }
@@ -3259,7 +3267,7 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x06unread\x18\x1c \x01(\bR\x06unread\x129\n" +
 	"\x06stores\x18R \x03(\v2!.keelhaul.directory.SetAsideStoreR\x06stores\x127\n" +
 	"\tnext_page\x18\x1e \x01(\v2\x1a.keelhaul.directory.CursorR\bnextPage\x12#\n" +
-	"\rmost_replicas\x18( \x01(\rR\fmostReplicasJ\x04\b\x1b\x10\x1cJ\x04\b)\x10*\"\xc2\x03\n" +
+	"\rmost_replicas\x18( \x01(\rR\fmostReplicasJ\x04\b\x1b\x10\x1cJ\x04\b)\x10*\"\xe5\x03\n" +
 	"\bCounters\x12\x1b\n" +
 	"\tuptime_ns\x18\x01 \x01(\x03R\buptimeNs\x12\x1b\n" +
 	"\twaited_ns\x18\x02 \x01(\x03R\bwaitedNs\x12\x16\n" +
@@ -3269,7 +3277,8 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"syncing_ns\x18\x04 \x01(\x03R\tsyncingNs\x12\x1e\n" +
 	"\n" +
 	"overloaded\x18\x05 \x01(\bR\n" +
-	"overloaded\x120\n" +
+	"overloaded\x12!\n" +
+	"\fslow_commits\x18\b \x01(\bR\vslowCommits\x120\n" +
 	"\x05usage\x18\xdc\x01 \x01(\v2\x19.keelhaul.directory.UsageR\x05usage\x123\n" +
 	"\atallies\x18\x06 \x03(\v2\x19.keelhaul.directory.TallyR\atallies\x121\n" +
 	"\x06sweeps\x18A \x03(\v2\x19.keelhaul.directory.SweepR\x06sweeps\x12\x19\n" +

@@ -2410,6 +2410,16 @@ func (m *Counters) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x8a
 		}
 	}
+	if m.SlowCommits {
+		i--
+		if m.SlowCommits {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.IdledNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IdledNs))
 		i--
@@ -3975,6 +3985,9 @@ func (m *Counters) SizeVT() (n int) {
 	}
 	if m.IdledNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.IdledNs))
+	}
+	if m.SlowCommits {
+		n += 2
 	}
 	if len(m.Sweeps) > 0 {
 		for _, e := range m.Sweeps {
@@ -9770,6 +9783,26 @@ func (m *Counters) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SlowCommits", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SlowCommits = bool(v != 0)
 		case 65:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Sweeps", wireType)
