@@ -52,15 +52,16 @@ func TestReturningReplicaCatchesUpAtOnce(t *testing.T) {
 
 // All of a node's shards share one writer, so a wait of that would hold up those that have caught up.
 func TestCatchUpMakesNoWriteWaitForTheStore(t *testing.T) {
-	for name, cells := range map[string]int{"new rows fill the memtable": 800, "rewritten ones fill the log": 8} {
+	for name, config := range map[string]rig.Config{
+		"the memtable fills first": {Nodes: 3, Replicas: 3},
+		"the log fills first":      {Nodes: 3, Replicas: 3, StoreMemory: 128 << 20, SegmentBytes: 1 << 20},
+	} {
 		t.Run(name, func(t *testing.T) {
-			config := rig.Config{Nodes: 3, Replicas: 3, Tune: func(c *replication.Config) { c.LogBytes = 1 << 30 }}
+			config.Tune = func(c *replication.Config) { c.LogBytes = 1 << 30 }
 			inWorld(t, config, func(t *testing.T, w *world) {
 				l, back := w.Prefer(w.Nodes[0], rig.Shard), w.Nodes[2]
 				back.Crash()
-				for range 800 / cells {
-					w.fill(l, cells, 64<<10)
-				}
+				w.fill(l, 800, 64<<10)
 				back.DelayFlushes(100 * time.Millisecond)
 				back.Restart()
 				w.Await("it to catch up", func() bool {

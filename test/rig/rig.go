@@ -38,6 +38,7 @@ type Config struct {
 	Directory       replication.Machine // unless nil, those nodes have the directory's group too
 	Tune            func(*replication.Config)
 	StoreMemory     int64                // 32 MiB if zero; half of it is for write buffers
+	SegmentBytes    int64                // of the log; by the memory if zero
 	RoundTrip       func() time.Duration // as gossip would measure it; nil for a fast network
 }
 
@@ -283,7 +284,8 @@ func (n *Node) open() {
 		Metrics: prometheus.NewRegistry(), Generation: n.Generation.Load,
 	}
 	var err error
-	n.Disk, err = disk.Open(n.Env, "/data", n.IP, disk.WithMemory(cmp.Or(r.StoreMemory, 32<<20)))
+	memory := cmp.Or(r.StoreMemory, 32<<20)
+	n.Disk, err = disk.Open(n.Env, "/data", n.IP, disk.WithMemory(memory), disk.WithSegments(r.SegmentBytes))
 	r.Must(err)
 }
 
