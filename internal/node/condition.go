@@ -95,7 +95,9 @@ func (l *life) Turns(tell func(ident.Shard, ident.Token, uint64)) { l.host.Turns
 func (l *life) Sweeps(tell func(ident.Range, uint32, bool)) { l.host.Sweeps(tell) }
 
 // Overloaded reports whether the admission queue is.
-func (l *life) Overloaded() (overloaded, strained bool) { return l.queue.Overload() != nil, l.queue.Strained() }
+func (l *life) Overloaded() (overloaded, strained bool) {
+	return l.queue.Overload() != nil, l.queue.Strained()
+}
 
 // supervise carries news between the parts until ctx ends or the disk fails.
 // It is level-triggered: whatever woke it, it looks at everything.

@@ -1,4 +1,6 @@
 package disk
 
 // FlushesLag reports whether the memtable or the log fills faster than it is flushed, so that writes may soon have to wait.
-func (s *Store) FlushesLag() bool { return s.flusher != nil && (s.flusher.pressed() || nearBrake(s.log)) }
+func (s *Store) FlushesLag() bool {
+	return s.flusher != nil && (s.flusher.pressed() || nearBrake(s.log))
+}
