@@ -26,8 +26,8 @@ type outlines struct {
 	asked  atomic.Uint64 // counts the requests
 	byHost sync.Map      // of *hostOutlines, by URL
 	// gated is the latest of them that also holds for what later releases omit from their replies.
-	gated  atomic.Pointer[members.Program]
-	guards sync.Map // of replyGuard, by guardKey
+	gated   atomic.Pointer[members.Program]
+	writers sync.Map // of []replyWriter, newest first, by writerKey
 }
 
 // passes reports whether the gated outlines show a reply that only omits fields to be sound.
@@ -122,7 +122,7 @@ func decode[T any](ctx context.Context, c *Client, o origin, from ident.Actor, o
 		}
 	}
 	if err == nil && o.reply != nil {
-		err = c.checkOmittedEnum(ctx, o, from, reading.OmittedEnum())
+		err = c.checkOmittedEnum(ctx, o.reply, from, outline, reading)
 	}
 	if err != nil {
 		var none T

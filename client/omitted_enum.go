@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/keelhaul/keelhaul/internal/base/ident"
@@ -9,65 +10,77 @@ import (
 )
 
 // A reply that leaves out an enum is read as the reader's 0, which is right only if its writer had the same.
-// A first answer is the running build's, so its host's outline shows that. A repeat may be any earlier build's,
-// and only the gate on deploys can speak for those, from cluster version 13 on.
+// A reply has its writer's token. So the host that has that token can speak for it, and from cluster version 13 on
+// the gate on deploys lets any later host do so. Another node's outline, as a balancer may give it, is no proof.
 
-// replyGuard is what a slice's host has said of its replies, after one that had this token.
-type replyGuard struct {
-	token     ident.Token
-	gatedFrom ident.Token // as in [members.Program]
-	disputed  bool        // likewise
+// hostsKept is for the replies that are still on their way when a shard gets a new host.
+const hostsKept = 4
+
+// replyWriter is what one host has said of one kind of reply.
+type replyWriter struct {
+	members.Tenure
+	outline members.Outline
 }
 
-// guardKey is a repeat's slice. Of a first answer only the host matters, so there it is the first slice of the shard.
-type guardKey struct {
-	slice    ident.Slice
-	isRepeat bool
+// writerKey has the first slice of a shard, as far as the client knows, and the name of an outline.
+type writerKey struct {
+	shard   ident.Slice
+	outline string
 }
 
-// checkOmittedEnum is for a reply that has passed the check against an outline. enum is empty if it omits none.
-func (c *Client) checkOmittedEnum(ctx context.Context, o origin, from ident.Actor, enum string) error {
+// hasAnswerFor reports whether to ask again could add nothing.
+func (w replyWriter) hasAnswerFor(slice ident.Slice, token ident.Token) bool {
+	return w.Slices.Contains(slice) && (token == w.Token || token < w.Token && w.GatedFrom != 0)
+}
+
+// checkOmittedEnum is for a reply that has passed the check against some node's outline.
+func (c *Client) checkOmittedEnum(ctx context.Context, reply *Ack, from ident.Actor, outline string,
+	reading *members.Reading) error {
+	enum := reading.OmittedEnum()
 	if enum == "" {
 		return nil
 	}
-	guard, err := c.guardOf(ctx, o, from)
+	w, err := c.writerOf(ctx, from.Slice(), reply.Token, outline)
 	const doubt = "the node may leave out the field %q when it is 0, and nothing shows which name that had, " +
 		"since %s; Client.Send gives the reply as it is"
 	switch {
 	case err != nil:
 		return err
-	case guard.disputed:
+	case w.Disputed:
 		return fmt.Errorf(doubt, enum, "`keelhaul schema list` has replies that disagree")
-	case o.reply.Duplicate && (guard.gatedFrom == 0 || o.reply.Token < guard.gatedFrom):
-		return fmt.Errorf(doubt, enum, "this is a repeat, whose first reply is from before cluster version 13")
+	case w.Token == 0:
+		return fmt.Errorf(doubt, enum, "nodes from before Keelhaul 0.1.0 do not say whose types they give")
+	case reply.Token != w.Token && (w.GatedFrom == 0 || reply.Token < w.GatedFrom):
+		return fmt.Errorf(doubt, enum, "the reply is of an earlier host, from before cluster version 13")
+	case w.outline == nil: // its release has dropped the question
+		return nil
+	}
+	if err := reading.Check(w.outline); !errors.Is(err, members.ErrOtherWriter) { // enums are compared first
+		return err
 	}
 	return nil
 }
 
-// guardOf asks again under each new token. That may be a host which was running as the version rose,
+// writerOf asks again under each new token. That may be a host which was running as the version rose,
 // and whose release the gate has therefore never judged.
-func (c *Client) guardOf(ctx context.Context, o origin, from ident.Actor) (replyGuard, error) {
-	slice := from.Slice()
-	key := guardKey{slice, o.reply.Duplicate}
-	if !key.isRepeat {
-		if c.outlines.gated.Load() == nil {
-			p, err := c.outlinesAfter(ctx, o.at, from) // the check has just fetched them
-			return replyGuard{disputed: err == nil && p.Disputed}, err
+func (c *Client) writerOf(ctx context.Context, slice ident.Slice, token ident.Token,
+	outline string) (replyWriter, error) {
+	c.mu.Lock()
+	key := writerKey{c.routing.find(slice).start, outline}
+	c.mu.Unlock()
+	entry, _ := c.outlines.writers.Load(key)
+	known, _ := entry.([]replyWriter)
+	for _, w := range known {
+		if w.hasAnswerFor(slice, token) {
+			return w, nil
 		}
-		c.mu.Lock()
-		key.slice = c.routing.find(slice).start
-		c.mu.Unlock()
-	}
-	entry, _ := c.outlines.guards.Load(key)
-	if known, _ := entry.(replyGuard); o.reply.Token <= known.token {
-		return known, nil
 	}
 	var p members.Program
 	path := fmt.Sprint(members.Path, "?slice=", uint32(slice))
 	err := c.persist(ctx, slice, "asking for the nodes' types", c.fetch(path, nil, &p))
-	guard := replyGuard{token: o.reply.Token, gatedFrom: p.GatedFrom, disputed: p.Disputed}
-	if err == nil && guard.gatedFrom != 0 {
-		c.outlines.guards.Store(key, guard)
+	w := replyWriter{p.Host, p.Outlines[outline]}
+	if err == nil && !w.Disputed && w.hasAnswerFor(slice, token) {
+		c.outlines.writers.Store(key, append([]replyWriter{w}, known[:min(len(known), hostsKept-1)]...))
 	}
-	return guard, err
+	return w, err
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/env"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/gateway"
+	"github.com/keelhaul/keelhaul/internal/gateway/members"
 )
 
 // fake is the cluster behind the gateway. An actor's key says how it behaves:
@@ -113,7 +114,7 @@ func (f *fake) Record(context.Context) (json.RawMessage, error) { return []byte(
 
 func (*fake) Gated() (gated, disputed bool) { return true, false }
 
-func (*fake) GatedFrom(context.Context, ident.Slice) (ident.Token, error) { return 1, nil }
+func (*fake) OutlinesOf(context.Context, ident.Slice) (p members.Program, _ error) { return p, nil }
 
 func (f *fake) Forget(ctx context.Context, _ api.Forget) (json.RawMessage, error) {
 	return f.Record(ctx)

@@ -246,19 +246,18 @@ func describe(types app.Registry) func(*exchange) error {
 func outlines(types app.Registry, schemas Schemas) func(*exchange) error {
 	program := sync.OnceValue(func() members.Program { return members.OfProgram(types) })
 	return func(x *exchange) error {
-		p := program()
-		p.Gated, p.Disputed = schemas.Gated()
 		asked := x.r.URL.Query().Get("slice")
-		slice, err := strconv.ParseUint(asked, 10, 16)
-		if asked != "" && (err != nil || slice >= ident.Slices) {
-			return invalid(`"slice" must be a number below %d`, ident.Slices)
-		} else if asked == "" || !p.Gated {
+		if asked == "" {
+			p := program()
+			p.Gated, _ = schemas.Gated()
 			return x.respond(p)
 		}
+		slice, err := strconv.ParseUint(asked, 10, 16)
+		if err != nil || slice >= ident.Slices {
+			return invalid(`"slice" must be a number below %d`, ident.Slices)
+		}
 		return respondWith(x, func(ctx context.Context) (members.Program, error) {
-			p.GatedFrom, err = schemas.GatedFrom(ctx, ident.Slice(slice))
-			p.Gated, p.Disputed = p.GatedFrom != 0, p.GatedFrom == 0
-			return p, err
+			return schemas.OutlinesOf(ctx, ident.Slice(slice))
 		})
 	}
 }

@@ -6,15 +6,17 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
+	"github.com/keelhaul/keelhaul/internal/gateway/members"
 )
 
 // Schemas is the cluster's record of schemas. Each method returns it as it then stands. Its errors are [*api.Error].
 type Schemas interface {
 	Record(context.Context) (json.RawMessage, error)
 	Forget(context.Context, api.Forget) (json.RawMessage, error)
-	// These are as in [members.Program]. GatedFrom is zero if the replies of the slice's host are disputed.
+	// Gated is as in package members, for this node's program.
 	Gated() (gated, disputed bool)
-	GatedFrom(context.Context, ident.Slice) (ident.Token, error)
+	// OutlinesOf asks a slice's host.
+	OutlinesOf(context.Context, ident.Slice) (members.Program, error)
 }
 
 // schemas serves GET /v1/schemas.

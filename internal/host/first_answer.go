@@ -5,6 +5,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
+	"github.com/keelhaul/keelhaul/internal/gateway/members"
 	"github.com/keelhaul/keelhaul/internal/journal"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 )
@@ -33,14 +34,19 @@ func (h *Host) FirstAnswer(ctx context.Context, a ident.Actor, id, message strin
 	return ack, err
 }
 
-// GatedFrom is the token from which a slice's first answers are of releases whose replies the gate has recorded.
-// It is zero if those disagree with this release's, which may itself have yet to be recorded.
-func (h *Host) GatedFrom(slice ident.Slice) (ident.Token, error) {
+// Outlines describes the program that hosts a slice, and says which of that slice's replies this holds for.
+func (h *Host) Outlines(ctx context.Context, slice ident.Slice) (members.Program, error) {
 	sh := h.shardOf(slice)
-	if sh == nil {
-		return 0, ErrNotHost
-	} else if h.Disputed != nil && h.Disputed() {
-		return 0, nil
+	if sh == nil || sh.session.Log.Barrier(ctx) != nil { // a deposed host cannot speak for its successor
+		return members.Program{}, ErrNotHost
 	}
-	return sh.session.FirstTokenAtVersion13(), nil
+	p := members.OfProgram(h.Types)
+	p.Host = members.Tenure{Slices: sh.session.Range(), Token: sh.session.Token()}
+	if h.Gated != nil {
+		p.Gated, p.Host.Disputed = h.Gated()
+	}
+	if p.Gated {
+		p.Host.GatedFrom = sh.session.FirstTokenAtVersion13()
+	}
+	return p, nil
 }

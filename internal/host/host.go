@@ -90,8 +90,8 @@ type Config struct {
 	Recovered func(ident.Slice) (uint32, ident.History)
 	// SameDigests reports whether a message has the same digest under an earlier schema as under this program's. By default none is known to.
 	SameDigests func(actorType, message string, schema uint32) bool
-	// Disputed, unless nil, reports whether an enum in this program's replies has another 0 than in a recorded form.
-	Disputed func() bool
+	// Gated, unless nil, says how this program's replies stand with the gate on deploys: see package members.
+	Gated func() (gated, disputed bool)
 	// HostOf says which node mail for a slice would go to now, or 0 if that is not known.
 	HostOf func(ident.Slice) ident.Node
 	// RoomFor says how short of space a shard's disks are. By default they never are.

@@ -157,7 +157,7 @@ func begin(cfg Config) (*life, error) {
 		AwaitCallRate:  newCallRates(l).Await,
 		TokenFloor:     l.directory.TokenFloor,
 		SameDigests:    l.gate.SameDigests,
-		Disputed:       l.gate.DisputesReplies,
+		Gated:          schemas{l}.Gated,
 		RoomFor:        l.roomFor,
 		Outcomes: outcomes.Open(outcomes.Config{
 			Env: e, Types: cfg.Types, Build: cfg.Executable, File: e.FS.PathJoin(cfg.Data, "outcomes"),

@@ -9,6 +9,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/cluster/directory"
 	"github.com/keelhaul/keelhaul/internal/cluster/placement"
+	"github.com/keelhaul/keelhaul/internal/gateway/members"
 	"github.com/keelhaul/keelhaul/internal/values/gate"
 )
 
@@ -44,7 +45,7 @@ func (s schemas) mayJoin(t *placement.Table) error {
 	return s.life.gate.MayJoin(t.Schemas.Record, t.Swept())
 }
 
-// Record, Forget, Gated and GatedFrom serve the API.
+// Record, Forget, Gated and OutlinesOf serve the API.
 func (s schemas) Record(ctx context.Context) (json.RawMessage, error) {
 	return documentOf(s.life.gate.Record(ctx))
 }
@@ -63,8 +64,8 @@ func (s schemas) Gated() (gated, disputed bool) {
 	return recorded && !disputed, disputed
 }
 
-func (s schemas) GatedFrom(ctx context.Context, slice ident.Slice) (ident.Token, error) {
-	return s.life.router.GatedFrom(ctx, slice)
+func (s schemas) OutlinesOf(ctx context.Context, slice ident.Slice) (members.Program, error) {
+	return s.life.router.Outlines(ctx, slice)
 }
 
 func documentOf(r gate.Record, err error) (json.RawMessage, error) { return r.File(), err }

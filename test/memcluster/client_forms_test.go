@@ -1,8 +1,11 @@
 package memcluster_test
 
 import (
+	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"slices"
 	"strings"
@@ -11,6 +14,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/values/gate"
 	"github.com/keelhaul/keelhaul/test/memcluster"
 	"github.com/keelhaul/keelhaul/test/must"
@@ -221,4 +225,59 @@ func TestOmittedEnumIsNotReadWhileRecordedRepliesDisagree(t *testing.T) {
 			t.Errorf("either release may have written the reply, and it is read as %s", got)
 		}
 	})
+}
+
+// In the middle of a deploy, a balancer leads to a node of the earlier build, whose outline says nothing of the later.
+func TestOmittedEnumIsJudgedByItsOwnHostInADeployAtVersion12(t *testing.T) {
+	booked := quays[int, omittedMode[bookedFirst]]()
+	memcluster.Run(t, booked, func(t *testing.T, c *memcluster.Cluster) {
+		foundAtVersion12(c)
+		for _, n := range c.Nodes[1:] {
+			restartWith(n, quays[int, omittedMode[draftFirst]]())
+		}
+		askThroughFirstNode(c, booked)
+		for i := range 30 {
+			key, want := fmt.Sprint("quay", i), ""
+			if hostOfQuay(c, key) == c.Nodes[0].Config.Name {
+				want = "booked"
+			}
+			if got := askModeOf[bookedFirst](t, c, actor.Key[quay](key), "1"); got != want {
+				t.Fatalf("the reply of %s is read as %q, and not %q", hostOfQuay(c, key), got, want)
+			}
+		}
+	})
+}
+
+func TestOmittedEnumOfAnUnchangedProgramIsReadThroughABalancerAtVersion12(t *testing.T) {
+	booked := quays[int, omittedMode[bookedFirst]]()
+	memcluster.Run(t, booked, func(t *testing.T, c *memcluster.Cluster) {
+		foundAtVersion12(c)
+		askThroughFirstNode(c, booked)
+		for round, n := range c.Nodes {
+			restartWith(n, booked)
+			for i := range 60 { // each twice
+				if got := askModeOf[bookedFirst](t, c, actor.Key[quay](fmt.Sprint(i/2)), fmt.Sprint(round)); got != "booked" {
+					t.Fatalf("reply %d of round %d is read as %q", i, round, got)
+				}
+			}
+		}
+	})
+}
+
+func askThroughFirstNode(c *memcluster.Cluster, types []actor.Definition) {
+	balancer := func(ctx context.Context, _ string) (net.Conn, error) {
+		return c.Net.Host("10.0.1.1").Dial(ctx, "10.0.0.1:80")
+	}
+	c.Client.Close()
+	c.Client = must.Get(client.New(client.Config{URLs: []string{"http://balancer"}, Types: types, Dial: balancer}))
+}
+
+func hostOfQuay(c *memcluster.Cluster, key string) string {
+	var p api.Placement
+	_, body := c.Nodes[0].Get("/v1/actors/quay/" + key + "/placement")
+	c.Must(json.Unmarshal([]byte(body), &p))
+	if p.Host == "" {
+		c.Must(fmt.Errorf("no host in %s", body))
+	}
+	return p.Host
 }

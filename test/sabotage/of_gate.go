@@ -131,7 +131,7 @@ var _ = guard([]safeguard{
 	{
 		name: "gate: an enum that a reply from before version 13 omits is not read",
 		file: "client",
-		find: "o.reply.Token < guard.gatedFrom", put: "o.reply.Token < guard.gatedFrom && !BROKEN",
+		find: "reply.Token < w.GatedFrom", put: "reply.Token < w.GatedFrom && !BROKEN",
 		pkg: "test/memcluster", test: "TestOmittedEnumIsReadOnlyFromRepliesOfVersion13",
 		unseen: "its clients read no enum",
 	},
@@ -145,8 +145,15 @@ var _ = guard([]safeguard{
 	{
 		name: "gate: a client asks each new host whether its replies are disputed",
 		file: "client",
-		find: "o.reply.Token <= known.token {", put: "o.reply.Token <= known.token || BROKEN && known.token != 0 {",
+		find: "(token == w.Token ||", put: "(BROKEN || token == w.Token ||",
 		test:   "TestOmittedEnumIsNotReadFromANewHostWhoseRepliesAreDisputed",
+		unseen: "its clients read no enum",
+	},
+	{
+		name: "gate: an omitted enum is judged by the outline of its own host",
+		file: "client",
+		find: "case w.outline == nil:", put: "case BROKEN || w.outline == nil:",
+		pkg: "test/memcluster", test: "TestOmittedEnumIsJudgedByItsOwnHostInADeployAtVersion12",
 		unseen: "its clients read no enum",
 	},
 })

@@ -13,10 +13,18 @@ type Program struct {
 	Outlines map[string]Outline `json:"outlines"` // by [State], [Reply] and [Item]
 	// Gated says that the gate on deploys admits no later release in which what these replies omit has another meaning.
 	Gated bool `json:"gated,omitempty"`
-	// GatedFrom extends that to the past, for the replies that one slice has given under this token or a later one.
-	// Nothing says which release wrote an earlier reply. It is given with Gated, if the request has a "slice".
+	// Host is given if the request has a "slice". All the rest is then of that slice's host too.
+	Host Tenure `json:"host,omitzero"`
+}
+
+// Tenure says which replies a host's outlines hold for: those that these slices have given under its token.
+type Tenure struct {
+	Slices ident.Range `json:"slices"`
+	Token  ident.Token `json:"token"`
+	// GatedFrom, unless zero, extends that back to this token, for what replies omit.
+	// Nothing says which release wrote an earlier one.
 	GatedFrom ident.Token `json:"gated_from,omitempty"`
-	// Disputed says that the node's replies, or those of that slice's host, have another 0 in an enum than a recorded form.
+	// Disputed says that the host's replies have another 0 in an enum than a recorded form.
 	Disputed bool `json:"disputed,omitempty"`
 }
 

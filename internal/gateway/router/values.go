@@ -1,7 +1,9 @@
 package router
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"sync"
 	"time"
 
@@ -9,6 +11,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
+	"github.com/keelhaul/keelhaul/internal/gateway/members"
 	pb "github.com/keelhaul/keelhaul/internal/gateway/router/routerpb"
 	"github.com/keelhaul/keelhaul/internal/journal"
 )
@@ -61,19 +64,24 @@ func (r *Router) Leftovers(ctx context.Context, after string) (api.Leftovers, er
 	return list, err
 }
 
-// GatedFrom is the first token that a slice's shard has had at cluster version 13, which the cluster must have reached.
-func (r *Router) GatedFrom(ctx context.Context, slice ident.Slice) (from ident.Token, err error) {
+// Outlines are those of a slice's host. They are empty if that is of a release which knows only cluster version 12.
+func (r *Router) Outlines(ctx context.Context, slice ident.Slice) (p members.Program, err error) {
+	// Such a host passes over the first field. It then gives a list of leftovers, which costs less than a census.
+	work := &pb.Values{Outlines: true, Leftovers: true, From: journal.CursorAt(slice)}
 	request := atSlice(slice)
-	request.Work = &pb.Request_Values{Values: &pb.Values{GatedFrom: true}}
-	_, err = r.fetch(ctx, request, &from)
-	return from, err
+	request.Work = &pb.Request_Values{Values: work}
+	answer, err := r.await(ctx, request)
+	if err == nil && bytes.HasPrefix(answer.Json, []byte("{")) {
+		err = json.Unmarshal(answer.Json, &p)
+	}
+	return p, err
 }
 
 func (r *Router) serveValues(request *pb.Request, deadline time.Time, done func(*pb.Answer)) {
 	from, work := sliceOf(request), request.GetValues()
 	r.read(request, deadline, done, func(ctx context.Context) *pb.Answer {
-		if work.GatedFrom {
-			return document(r.Host.GatedFrom(from))
+		if work.Outlines {
+			return document(r.Host.Outlines(ctx, from))
 		} else if work.Leftovers {
 			found, next, err := r.Host.Leftovers(ctx, from, work.From)
 			answer := document(found, err)

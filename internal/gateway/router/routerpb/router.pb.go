@@ -1731,11 +1731,11 @@ func (x *ListActors) GetLimit() uint32 {
 // Values asks for a census of the shard's values, from the request's slice on.
 type Values struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	End           uint32                 `protobuf:"varint,1,opt,name=end,proto3" json:"end,omitempty"`                                // the slice before which it stops, if the shard has not
-	Refs          [][]byte               `protobuf:"bytes,2,rep,name=refs,proto3" json:"refs,omitempty"`                               // of the schemas to count, or none for all
-	Leftovers     bool                   `protobuf:"varint,3,opt,name=leftovers,proto3" json:"leftovers,omitempty"`                    // in place of that, a page of what the sweep has left
-	From          []byte                 `protobuf:"bytes,4,opt,name=from,proto3" json:"from,omitempty"`                               // the journal.Cursor of that page; a node before cluster version 12 knows none, and names 8 in each slice
-	GatedFrom     bool                   `protobuf:"varint,540,opt,name=gated_from,json=gatedFrom,proto3" json:"gated_from,omitempty"` // in place of either, see members.Program; from cluster version 13
+	End           uint32                 `protobuf:"varint,1,opt,name=end,proto3" json:"end,omitempty"`             // the slice before which it stops, if the shard has not
+	Refs          [][]byte               `protobuf:"bytes,2,rep,name=refs,proto3" json:"refs,omitempty"`            // of the schemas to count, or none for all
+	Leftovers     bool                   `protobuf:"varint,3,opt,name=leftovers,proto3" json:"leftovers,omitempty"` // in place of that, a page of what the sweep has left
+	From          []byte                 `protobuf:"bytes,4,opt,name=from,proto3" json:"from,omitempty"`            // the journal.Cursor of that page; a node before cluster version 12 knows none, and names 8 in each slice
+	Outlines      bool                   `protobuf:"varint,540,opt,name=outlines,proto3" json:"outlines,omitempty"` // in place of either, the host's members.Program; a release before cluster version 13 passes it over
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1798,9 +1798,9 @@ func (x *Values) GetFrom() []byte {
 	return nil
 }
 
-func (x *Values) GetGatedFrom() bool {
+func (x *Values) GetOutlines() bool {
 	if x != nil {
-		return x.GatedFrom
+		return x.Outlines
 	}
 	return false
 }
@@ -2796,14 +2796,13 @@ const file_internal_gateway_router_routerpb_router_proto_rawDesc = "" +
 	"\n" +
 	"ListActors\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\fR\x04from\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"\x80\x01\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"}\n" +
 	"\x06Values\x12\x10\n" +
 	"\x03end\x18\x01 \x01(\rR\x03end\x12\x12\n" +
 	"\x04refs\x18\x02 \x03(\fR\x04refs\x12\x1c\n" +
 	"\tleftovers\x18\x03 \x01(\bR\tleftovers\x12\x12\n" +
-	"\x04from\x18\x04 \x01(\fR\x04from\x12\x1e\n" +
-	"\n" +
-	"gated_from\x18\x9c\x04 \x01(\bR\tgatedFrom\"\t\n" +
+	"\x04from\x18\x04 \x01(\fR\x04from\x12\x1b\n" +
+	"\boutlines\x18\x9c\x04 \x01(\bR\boutlines\"\t\n" +
 	"\aPending\"S\n" +
 	"\x05Items\x12\x1e\n" +
 	"\n" +

@@ -1664,9 +1664,9 @@ func (m *Values) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.GatedFrom {
+	if m.Outlines {
 		i--
-		if m.GatedFrom {
+		if m.Outlines {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -3258,7 +3258,7 @@ func (m *Values) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.GatedFrom {
+	if m.Outlines {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -7315,7 +7315,7 @@ func (m *Values) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 540:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field GatedFrom", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Outlines", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -7332,7 +7332,7 @@ func (m *Values) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.GatedFrom = bool(v != 0)
+			m.Outlines = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
