@@ -15,7 +15,7 @@ Decisions 540, 541, 543 and 544 had run only in tests. Somebody who wrote none o
 
 **Only a repeat can be of a build that no longer runs, so only a repeat is refused.** A first answer is checked against its host's outline. Through the rolling upgrade, a new client had 8,723 such answers and a client of `5002eb52` had 9,048, with no error and no wrong one. Eight repeats of ids from version 12 were refused.
 
-That gives one case back, which is open as `reply_changes_in_a_deploy_at_version_12`. While a deploy changes the enum below version 13, the outline may come from the other build: by a balancer, or since the host has just changed. `5002eb52` misreads that too.
+That gives one case back, `reply_changes_in_a_deploy_at_version_12`, which [decision 561](561-a-reply-is-judged-by-its-own-host.md) has since ended. While a deploy changes the enum below version 13, the outline may come from the other build: by a balancer, or since the host has just changed. `5002eb52` misreads that too.
 
 | Option | Why not |
 | --- | --- |

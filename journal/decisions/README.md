@@ -427,4 +427,6 @@ Where the runtime had guessed, it now records the missing fact, has the user sta
 - [545](545-four-fixes-tried-on-real-nodes.md) Four fixes tried on real nodes.
 - [550](550-the-full-size-without-the-ring.md) The full size without the ring.
 - [551](551-the-full-size-after-the-mends-of-overload.md) The full size after the mends of overload, and the debt of merges.
+- [560](560-a-promotion-names-its-primary.md) A repeated promotion names its primary.
+- [561](561-a-reply-is-judged-by-its-own-host.md) An omitted enum is judged by the host that wrote the reply.
 - [595](595-a-newcomers-first-ten-minutes.md) A newcomer's first ten minutes.
