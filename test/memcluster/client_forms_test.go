@@ -224,6 +224,16 @@ func TestOmittedEnumIsNotReadWhileRecordedRepliesDisagree(t *testing.T) {
 		if got := askMode[bookedFirst](t, c, "1"); got != "" {
 			t.Errorf("either release may have written the reply, and it is read as %s", got)
 		}
+		key := "a"
+		for hostOfQuay(c, key) != c.Nodes[1].Config.Name {
+			key += "a"
+		}
+		askModeOf[bookedFirst](t, c, actor.Key[quay](key), "2")
+		c.Must(c.Nodes[1].Stop())
+		askThroughFirstNode(c, quays[int, omittedMode[bookedFirst]]())
+		if got := askModeOf[bookedFirst](t, c, actor.Key[quay](key), "2"); got != "" {
+			t.Errorf("the other release has written the reply, and its repeat is read as %s", got)
+		}
 	})
 }
 
