@@ -86,7 +86,11 @@ func (q *Queue) Later(start func()) {
 
 // Slicer paces a loop of background work. It is for one goroutine.
 type Slicer struct {
-	Queue      *Queue
+	Queue *Queue
+	// Late, if set, says that the work can be put off no longer, and so takes no slices. While requests
+	// queue, those may come to a tenth of a processor: too little for work that grows with the requests.
+	Late func() bool
+
 	began, due time.Time
 }
 
@@ -100,7 +104,7 @@ func (s *Slicer) Step() {
 	if !s.began.Before(s.due) {
 		allowed = overdueSlice
 	}
-	if ran < allowed {
+	if ran < allowed || s.Late != nil && s.Late() {
 		return
 	}
 	// Time in which it has rested counts as if it had run, so a loop that keeps to a pace of its own is never overdue.

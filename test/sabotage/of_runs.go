@@ -28,6 +28,12 @@ var _ = guard([]safeguard{
 		unseen: "a receipt must be deleted, and merged without its older run",
 	},
 	{
+		name: "runs: merges that are too slow share the work",
+		file: "internal/storage/runs",
+		find: "if s.behindBy(sharedSlacks) {", put: "if !BROKEN && s.behindBy(sharedSlacks) {",
+		test: "TestMergesShareTheWorkOnlyWhenOneAtATimeIsTooSlow", unseen: "it costs only time",
+	},
+	{
 		name: "runs: a merge brings back no deleted span",
 		file: "internal/storage/runs",
 		find: "if !slices.Equal(rest.overlapping(done), read) {", put: "if !BROKEN && !slices.Equal(rest.overlapping(done), read) {",

@@ -93,9 +93,27 @@ var _ = guard([]safeguard{
 	{
 		name: "flush: a late one goes first",
 		file: "internal/storage/disk",
-		find: "if p == nil || !p.late() {", put: "if BROKEN || p == nil || !p.late() {",
+		find: "if p == nil || !p.heldUp() {", put: "if BROKEN || p == nil || !p.heldUp() {",
 		test:   "TestFlushGoesBeforeCopiesWhichStillAdvance",
 		unseen: "its disks have no limit in bytes a second",
+	},
+	{
+		name: "flush: one that lacks only a processor holds nothing back",
+		file: "internal/storage/disk",
+		find: "return p.onDevice.Load() > 0 &&", put: "return (BROKEN || p.onDevice.Load() > 0) &&",
+		test: "TestOnlyAFlushThatWaitsForTheDeviceHoldsOthersBack", unseen: "its work takes no time",
+	},
+	{
+		name: "merges that are late wait for no slice",
+		file: "internal/storage/disk",
+		find: "slicer.Late = g.mergesLate", put: "if !BROKEN { slicer.Late = g.mergesLate }",
+		test: "TestRewritingKeepsUpWhileRequestsQueue", unseen: "its work takes no time",
+	},
+	{
+		name: "compactions that are behind wait for no slice",
+		file: "internal/storage/disk",
+		find: "return !d.ahead.Load()", put: "return !BROKEN && !d.ahead.Load()",
+		test: "TestRewritingKeepsUpWhileRequestsQueue", unseen: "its work takes no time",
 	},
 	{
 		name: "flush: other work never starves",

@@ -90,15 +90,8 @@ func isLong(log *wal.Log) bool { return log.Length()+log.Bloat() >= log.Kept() }
 
 func nearBrake(log *wal.Log) bool { return log.Length()+log.Bloat() >= (maxSegments+brakeSegments)/2 }
 
-// pace is [admission.Slicer.Step] for work that shortens the log. That stands back for nobody once the log is long, or the memtable nearly full.
-func (c *checkpointer) pace(q *admission.Queue) func() {
-	slicer := admission.Slicer{Queue: q}
-	return func() {
-		if q != nil && c.length() < maxSegments && !c.store.flusher.pressed() {
-			slicer.Step()
-		}
-	}
-}
+// late reports whether the log is long, or the memtable nearly full. Work that shortens them then stands back for nobody.
+func (c *checkpointer) late() bool { return c.length() >= maxSegments || c.store.flusher.pressed() }
 
 // brake waits while the log is too long. Entries that are kept for an absent replica must be spilled before
 // their segment is released, and a follower has no other way to slow those that outrun that.
@@ -148,7 +141,8 @@ func (c *checkpointer) step() error {
 	if to < goal {
 		wake.Up(c.wake) // segments are released on the way, so that the brake never holds for long
 	}
-	if err := c.advance(wal.Position{Segment: to}, c.pace(c.queue.Load())); err != nil {
+	slicer := admission.Slicer{Queue: c.queue.Load(), Late: c.late}
+	if err := c.advance(wal.Position{Segment: to}, slicer.Step); err != nil {
 		return err
 	}
 	err := c.release()
@@ -169,7 +163,7 @@ func (c *checkpointer) checkpoint() (wal.Position, error) {
 	if err := c.store.log.SyncAll(); err != nil {
 		return wal.Position{}, err
 	}
-	if err := c.advance(c.store.log.Durable(), c.pace(nil)); err != nil {
+	if err := c.advance(c.store.log.Durable(), func() {}); err != nil {
 		return wal.Position{}, err
 	}
 	if err := c.store.flusher.flush(); err != nil {

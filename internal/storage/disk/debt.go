@@ -111,11 +111,14 @@ func (d *debt) spread(applied func() int64) func(bytes int) {
 	}
 }
 
+// near reports whether compactions must hurry, or there would soon be a debt.
+func (d *debt) near() bool { return !d.ahead.Load() }
+
 // PaceBy makes flushes and compactions background work of a queue. Otherwise each would
 // keep a processor for 10 ms at a time, and on a small machine every commit would wait for it.
 func (d *Disk) PaceBy(q *admission.Queue) {
 	d.guard.queue.Store(q)
-	d.compactions.queue.Store(q)
+	d.compactions.slicer.Store(&admission.Slicer{Queue: q, Late: d.debt.near})
 }
 
 // pacedFile is a table being written. Pebble writes it a block at a time, without its locks.

@@ -185,7 +185,7 @@ func open(e env.Env, folder *folder, name string, s settings) (*Disk, error) {
 		stop: d.stop, wake: make(chan struct{}, 1), busy: make(chan struct{}, 1),
 	}
 	d.checkpoints.released.Store(new(make(chan struct{})))
-	d.guard.debt, d.guard.paceFlush, d.guard.afterFlush = &d.debt, d.checkpoints.pace, d.flusher.goFirst
+	d.guard.debt, d.guard.flushLate = &d.debt, d.checkpoints.late
 	if d.Fail(folder.makeDir(folder.store)); d.Err() == nil {
 		d.Fail(files.survey(folder.store))
 	}
@@ -209,7 +209,7 @@ func open(e env.Env, folder *folder, name string, s settings) (*Disk, error) {
 	d.DB.brake = d.checkpoints.brake
 	d.DB.log.RecordEveryEnd(folder.alone.Load())
 	d.maintenance = newMaintenance(d)
-	d.metrics = &metrics{store: d.DB, space: &d.space, stalled: d.guard.stalled, syncs: syncs, waits: d.waits.seconds}
+	d.metrics = &metrics{store: d.DB, space: &d.space, stalled: d.guard.stalled, debt: d.Debt, syncs: syncs, waits: d.waits.seconds}
 	e.Metrics.MustRegister(d.metrics)
 	d.stopped.Go(d.saveMarks)
 	d.stopped.Go(d.saveClaims)

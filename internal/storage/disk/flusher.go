@@ -32,8 +32,8 @@ type flusher struct {
 	freed  atomic.Pointer[chan struct{}] // closed when memory is next given back
 	ended  chan<- struct{}               // offered a value after each flush
 
-	retired chan<- struct{}           // likewise, for the [detacher]
-	current atomic.Pointer[flushPace] // of the latest flush
+	retired chan<- struct{}            // likewise, for the [detacher]
+	current *atomic.Pointer[flushPace] // of the latest flush, for the [guard]
 
 	draining atomic.Bool  // ended will be offered a value
 	awaited  atomic.Int32 // by so many callers of flush
@@ -181,9 +181,6 @@ func (f *flusher) retire(w *memtable.Window) {
 	wake.Up(f.retired)
 	wake.Up(f.ended)
 }
-
-// goFirst comes before each write of other files. See [flushPace.goFirst].
-func (f *flusher) goFirst(bytes int) { f.current.Load().goFirst(bytes) }
 
 // pace hurries a flush that somebody waits for, or that writes would soon have to wait for.
 func (f *flusher) pace() *flushPace {

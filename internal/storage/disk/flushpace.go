@@ -22,6 +22,8 @@ const (
 	// All other work together then writes one byte for so many of the flush's. But no write waits
 	// beyond its deadline, so that nothing starves, and the flush may itself wait for a compaction.
 	flushedPerOther, otherDeadline = 8, time.Second
+	// deviceMemory is about for how much of a flush's past it is judged whether the device holds it up.
+	deviceMemory = 100 * time.Millisecond
 )
 
 // flushPace is shared by the writers of one flush.
@@ -34,6 +36,8 @@ type flushPace struct {
 	spent atomic.Int64
 	lent  atomic.Int64 // what others have written while it was late
 	done  chan struct{}
+
+	onDevice atomic.Int64 // how much longer its writers have lately waited for the device than done anything else
 }
 
 func newFlushPace(logged func() uint64, hurried func() bool) *flushPace {
@@ -65,20 +69,28 @@ func (p *flushPace) spend(bytes int) {
 	}
 }
 
-// goFirst holds back so many bytes of other work while the flush is late.
-// Writes wait for no other work, so a device that is short belongs to the flush.
-// One that keeps to its pace leaves the others all the time in which it rests.
+// goFirst holds back so many bytes of other work while the device makes the flush late.
+// Writes wait for no other work, so a device that is short belongs to the flush. But a busy node's flushes are
+// late nearly all the time for want of a processor, and to hold back its merges then would only starve them.
 func (p *flushPace) goFirst(bytes int) {
-	if p == nil || !p.late() {
+	if p == nil || !p.heldUp() {
 		return
 	}
 	turn, deadline := p.lent.Add(int64(bytes))*flushedPerOther, time.Now().Add(otherDeadline)
-	for p.late() && p.spent.Load() < turn && time.Now().Before(deadline) {
+	for p.heldUp() && p.spent.Load() < turn && time.Now().Before(deadline) {
 		select {
 		case <-p.done:
 		case <-time.After(flushRest):
 		}
 	}
+}
+
+func (p *flushPace) heldUp() bool { return p.onDevice.Load() > 0 && p.late() }
+
+// noteTimes takes how long a write or a sync took, and how long its writer did other things before it.
+func (p *flushPace) noteTimes(device, other time.Duration) {
+	sum := time.Duration(p.onDevice.Load()) + device - other // another writer's may be lost, which does no harm
+	p.onDevice.Store(int64(min(max(sum, -deviceMemory), deviceMemory)))
 }
 
 func (p *flushPace) late() bool {

@@ -42,3 +42,32 @@ func TestFlushIsSpreadUntilSomebodyWouldWait(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyAFlushThatWaitsForTheDeviceHoldsOthersBack(t *testing.T) {
+	const writeSize, deviceRate = 64 << 10, 64 << 20 // a write takes a millisecond
+	for name, c := range map[string]struct {
+		betweenWrites time.Duration
+		holdsBack     bool
+	}{
+		"it waits for the device":  {100 * time.Microsecond, true},
+		"it waits for a processor": {3 * time.Millisecond, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			late := newFlushPace(func() uint64 { return 0 }, func() bool { return true })
+			g := newGuard(narrowDevice{vfs.NewMem(), deviceRate, make(chan struct{}, 1)}, nil, nil, nil, 0)
+			g.flush.Store(late)
+			file, err := g.Create("1.sst", flushing)
+			must(t, err)
+			for range 10 {
+				time.Sleep(c.betweenWrites)
+				_, err := file.Write(make([]byte, writeSize))
+				must(t, err)
+			}
+			began := time.Now()
+			late.goFirst(writeSize)
+			if waited := time.Since(began); waited > 0 != c.holdsBack {
+				t.Errorf("if %s, a merge's write waits %v", name, waited)
+			}
+		})
+	}
+}

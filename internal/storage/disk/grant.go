@@ -14,7 +14,7 @@ type grant struct {
 }
 
 func (s *scheduler) grant() *grant {
-	slicer := admission.Slicer{Queue: s.queue.Load()}
+	slicer := *s.slicer.Load()
 	return &grant{s, [...]admission.Slicer{slicer, slicer, slicer}}
 }
 

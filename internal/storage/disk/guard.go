@@ -43,8 +43,9 @@ type guard struct {
 
 	tableSyncs tableSyncs
 	debt       *debt
-	paceFlush  func(*admission.Queue) func() // see [checkpointer.pace]
-	afterFlush func(bytes int)               // see [flusher.goFirst]
+	flush      atomic.Pointer[flushPace] // of the latest
+	flushLate  func() bool               // see [checkpointer.late]
+	mergesLate func() bool               // see [runs.Store.Late]
 
 	mu      sync.Mutex
 	writes  uint64
@@ -107,7 +108,7 @@ func (g *guard) stalledAt(then time.Time) bool {
 
 // open guards a file that is opened for writing. If the disk has failed, the
 // file is a stand-in that nothing will be written to.
-func (g *guard) open(verb, path string, open func() (vfs.File, error)) (vfs.File, error) {
+func (g *guard) open(verb, path string, c vfs.DiskWriteCategory, open func() (vfs.File, error)) (vfs.File, error) {
 	file := vfs.NewMemFile(nil)
 	g.change(verb, path, func() error {
 		f, err := open()
@@ -116,7 +117,10 @@ func (g *guard) open(verb, path string, open func() (vfs.File, error)) (vfs.File
 		}
 		return err
 	})
-	guarded := &guardedFile{file, g, path}
+	guarded := &guardedFile{File: file, guard: g, path: path, returned: time.Now()}
+	if c == flushing {
+		guarded.flush = g.flush.Load()
+	}
 	switch {
 	case holdsRows(path):
 		return &tableFile{guardedFile: guarded}, nil
@@ -137,33 +141,40 @@ func (g *guard) Create(path string, c vfs.DiskWriteCategory) (vfs.File, error) {
 	if c == "pebble-wal" {
 		return discardedFile{vfs.NewMemFile(nil)}, nil
 	}
-	file, err := g.open("create", path, func() (vfs.File, error) { return g.FS.Create(path, c) })
-	switch slicer := (admission.Slicer{Queue: g.queue.Load()}); c {
+	file, err := g.open("create", path, c, func() (vfs.File, error) { return g.FS.Create(path, c) })
+	slicer := admission.Slicer{Queue: g.queue.Load()}
+	afterFlush := func(bytes int) { g.flush.Load().goFirst(bytes) }
+	background := func(bytes int) { afterFlush(bytes); slicer.Step() }
+	switch c {
 	case "pebble-compaction":
 		spread := g.debt.spread(func() int64 { return int64(g.log.Load().Written()) })
-		file = &pacedFile{file, func(bytes int) { spread(bytes); g.afterFlush(bytes); slicer.Step() }}
+		slicer.Late = g.debt.near
+		file = &pacedFile{file, func(bytes int) { spread(bytes); background(bytes) }}
 		if h := g.headroom.Load(); h != nil {
 			file = &compactedFile{File: file, headroom: h}
 		}
 	case runs.Rewriting:
-		file = &pacedFile{file, func(bytes int) { g.afterFlush(bytes); slicer.Step() }}
+		slicer.Late = g.mergesLate
+		file = &pacedFile{file, background}
 	case Receiving:
-		file = &pacedFile{file, g.afterFlush}
+		file = &pacedFile{file, afterFlush}
 	case detaching:
-		file = &pacedFile{neverSynced{file}, func(bytes int) { g.afterFlush(bytes); slicer.Step() }}
+		file = &pacedFile{neverSynced{file}, background}
 	case flushing:
-		step := g.paceFlush(slicer.Queue)
-		file = &pacedFile{file, func(int) { step() }}
+		if slicer.Queue != nil { // before that there may be no log
+			slicer.Late = g.flushLate
+			file = &pacedFile{file, func(int) { slicer.Step() }}
+		}
 	}
 	return file, err
 }
 
 func (g *guard) OpenReadWrite(path string, c vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
-	return g.open("open", path, func() (vfs.File, error) { return g.FS.OpenReadWrite(path, c, options...) })
+	return g.open("open", path, c, func() (vfs.File, error) { return g.FS.OpenReadWrite(path, c, options...) })
 }
 
 func (g *guard) OpenDir(path string) (vfs.File, error) {
-	return g.open("open", path, func() (vfs.File, error) { return g.FS.OpenDir(path) })
+	return g.open("open", path, "", func() (vfs.File, error) { return g.FS.OpenDir(path) })
 }
 
 // Open is slow on purpose for a failed disk's tables. Those whose writes were dropped
@@ -209,15 +220,27 @@ type guardedFile struct {
 	vfs.File
 	guard *guard
 	path  string
+
+	flush    *flushPace // of which it is a file, if any
+	returned time.Time  // when its last change did
+}
+
+func (f *guardedFile) change(verb string, do func() error) {
+	called := time.Now()
+	f.guard.change(verb, f.path, do)
+	if f.flush != nil {
+		f.flush.noteTimes(time.Since(called), called.Sub(f.returned))
+		f.returned = time.Now()
+	}
 }
 
 func (f *guardedFile) Write(p []byte) (int, error) {
-	f.guard.change("write", f.path, func() error { _, err := f.File.Write(p); return err })
+	f.change("write", func() error { _, err := f.File.Write(p); return err })
 	return len(p), nil
 }
 
 func (f *guardedFile) Sync() error {
-	f.guard.change("sync", f.path, f.File.Sync)
+	f.change("sync", f.File.Sync)
 	return nil
 }
 
@@ -225,12 +248,12 @@ func (f *guardedFile) SyncData() error {
 	if strings.HasSuffix(f.path, ".log") {
 		defer prometheus.NewTimer(f.guard.logSyncs).ObserveDuration()
 	}
-	f.guard.change("sync", f.path, f.File.SyncData)
+	f.change("sync", f.File.SyncData)
 	return nil
 }
 
 func (f *guardedFile) SyncTo(length int64) (full bool, _ error) {
-	f.guard.change("sync", f.path, func() (err error) { full, err = f.File.SyncTo(length); return err })
+	f.change("sync", func() (err error) { full, err = f.File.SyncTo(length); return err })
 	return full, nil
 }
 

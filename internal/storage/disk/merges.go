@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"runtime"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -17,6 +18,8 @@ const (
 	runsCachePart = 3
 	// segmentsPerRunFile makes a file half a write buffer. A merge then needs less than half of the reserve.
 	segmentsPerRunFile = 2
+	// Merges take about a tenth of a saturated node. This leaves them over twice that.
+	coresPerMerger = 4
 
 	// Each save of the runs' list costs Pebble a table and some fsyncs, so it waits
 	// this long for a flush to take it along, unless a write buffer's worth has been rewritten.
@@ -27,6 +30,7 @@ func (d *Disk) runsConfig(memory, segmentBytes int64) runs.Config {
 	return runs.Config{
 		FS: d.guard, Dir: d.folder.store,
 		FileBytes: segmentsPerRunFile * segmentBytes, CacheBytes: memory / runsCachePart, OpenFiles: readFiles(d.env.Files),
+		Mergers: max(1, min(runtime.GOMAXPROCS(0)/coresPerMerger, int(memory/compactionMemory/2))),
 		Seed:    func() uint64 { return xxhash.Sum64(d.DB.segments.Secret[:]) },
 		Applied: func() int64 { return int64(d.DB.log.Written()) },
 		Damaged: func(err error) { d.Fail(fmt.Errorf("%w: %w", ErrCorrupt, err)) },

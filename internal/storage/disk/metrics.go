@@ -15,6 +15,8 @@ var (
 	neededDesc  = prometheus.NewDesc("keelhaul_disk_needed_bytes", "With less space left than this, turns may be held back.", nil, nil)
 	debtDesc    = prometheus.NewDesc("keelhaul_disk_compaction_debt_bytes", "Estimated bytes that compactions have yet to rewrite.", nil, nil)
 	readAmpDesc = prometheus.NewDesc("keelhaul_disk_read_amplification", "Tables that a read may have to consult.", nil, nil)
+	mergedDesc  = prometheus.NewDesc("keelhaul_disk_merged_bytes_total", "Bytes that the sorted runs' merges have written.", nil, nil)
+	backlogDesc = prometheus.NewDesc("keelhaul_disk_merge_debt", "Flushes by which merges are too far behind. Above 0, sends are slowed.", nil, nil)
 	stalledDesc = prometheus.NewDesc("keelhaul_disk_stalled", "1 while a write or a read has been stuck for seconds.", nil, nil)
 )
 
@@ -22,6 +24,7 @@ var (
 type metrics struct {
 	space   *space
 	stalled func() bool
+	debt    func() int
 	syncs   prometheus.Histogram
 	waits   prometheus.Collector
 
@@ -53,7 +56,7 @@ func (m *metrics) close() {
 func (m *metrics) Describe(out chan<- *prometheus.Desc) {
 	m.syncs.Describe(out)
 	m.waits.Describe(out)
-	for _, desc := range []*prometheus.Desc{usedDesc, freeDesc, sizeDesc, neededDesc, debtDesc, readAmpDesc, stalledDesc} {
+	for _, desc := range []*prometheus.Desc{usedDesc, freeDesc, sizeDesc, neededDesc, debtDesc, readAmpDesc, mergedDesc, backlogDesc, stalledDesc} {
 		out <- desc
 	}
 }
@@ -81,6 +84,9 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 		defer sorted.Release()
 		gauge(usedDesc, m.usedBytes())
 		gauge(debtDesc, store.Compact.EstimatedDebt)
+		gauge(backlogDesc, uint64(m.debt()))
+		_, merged := m.store.tree.runs.Written()
+		out <- prometheus.MustNewConstMetric(mergedDesc, prometheus.CounterValue, float64(merged))
 		gauge(readAmpDesc, uint64(max(store.ReadAmp(), sorted.Depth())))
 	}
 }

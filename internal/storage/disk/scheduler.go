@@ -30,7 +30,7 @@ func openPebble(dir string, options *pebble.Options) (db *pebble.DB, s *schedule
 // compaction only ever waits behind another, so one of those always comes.
 type scheduler struct {
 	db         pebble.DBForCompaction
-	queue      atomic.Pointer[admission.Queue] // see [Disk.PaceBy]
+	slicer     atomic.Pointer[admission.Slicer] // to be copied; see [Disk.PaceBy]
 	held       atomic.Bool
 	paused     atomic.Bool
 	resting    atomic.Int32
@@ -42,7 +42,9 @@ type scheduler struct {
 }
 
 func newScheduler() *scheduler {
-	return &scheduler{wake: make(chan struct{}, 1), stop: make(chan struct{})}
+	s := &scheduler{wake: make(chan struct{}, 1), stop: make(chan struct{})}
+	s.slicer.Store(new(admission.Slicer))
+	return s
 }
 
 func (s *scheduler) Register(_ int, db pebble.DBForCompaction) {

@@ -85,13 +85,14 @@ func (d *Disk) startStore(options *pebble.Options, sorted runs.Config, segmentBy
 	d.db, d.DB = db, newStore(t, wal.Folder{FS: d.guard, Dir: d.folder.store}, window)
 	d.unflushed, d.unspilled = d.DB.recent, d.DB.entries
 	d.checkpoints.store, d.checkpoints.compactions = d.DB, compactions
+	d.guard.mergesLate = t.runs.Late
 	_, writers := options.CompactionConcurrencyRange()
 	retired := make(chan struct{}, 1)
 	d.flusher = flusher{
 		drain: drain{tree: t, scratch: &d.scratch, tableBytes: max(uint64(options.TargetFileSizes[0]), 4*smallTable), writers: writers},
 		store: d.DB, log: &d.guard.log, failure: &d.failure, window: window, cache: cacheLoan{cache: d.cache, step: max(window/64, 1<<20)},
 		stop: d.stop, wake: make(chan struct{}, 1), busy: make(chan struct{}, 1), ended: d.checkpoints.wake, retired: retired,
-		large: make(chan struct{}, 1), giveWay: func() { d.awaitLull(compactions) }, waits: &d.waits.flush,
+		large: make(chan struct{}, 1), giveWay: func() { d.awaitLull(compactions) }, waits: &d.waits.flush, current: &d.guard.flush,
 	}
 	d.flusher.freed.Store(new(make(chan struct{})))
 	d.DB.flusher = &d.flusher

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 )
 
 // Rewriting is the category of the files that hold no new row. The file system may pace their writes.
@@ -26,6 +27,7 @@ type merge struct {
 	oldest, newest int64 // its runs' numbers
 	bytes          int64 // of those, as it began
 	from           []byte
+	ended          bool
 }
 
 // tiers divides runs into neighbours of about one size, from the oldest on. A tier ends with the
@@ -125,7 +127,7 @@ type Room struct {
 	Pinned bool
 }
 
-// Step writes one file of the smallest merge that is due, or else rewrites one that is largely dead.
+// Step writes one file of the smallest merges that are due, or else rewrites one that is largely dead.
 // It reports whether there was such work. The result lasts once the list is saved: see [Store.Unsaved].
 func (s *Store) Step(ctx context.Context, room Room) (worked bool, err error) {
 	defer hold(s.working)()
@@ -142,16 +144,48 @@ func (s *Store) Step(ctx context.Context, room Room) (worked bool, err error) {
 			return true, err
 		}
 	}
-	if s.plan(v, room); len(s.merges) > 0 {
-		m := slices.MinFunc(s.merges, func(a, b *merge) int { return cmp.Compare(a.bytes, b.bytes) })
-		if m.bytes <= room.Bytes || !room.Pinned && s.cfg.FileBytes <= room.Bytes {
-			return true, s.advance(ctx, v, m)
-		}
+	s.pacer.earn(len(s.merges), 0)
+	s.plan(v, room)
+	if next := s.choose(room); len(next) > 0 {
+		return true, s.advanceAll(ctx, v, next)
 	}
 	if worked, err = s.reclaim(ctx, v, room); worked || !surveying {
 		return worked, err
 	}
 	return s.surveyOne(ctx, v, room)
+}
+
+// choose gives the smallest merge, or several if one at a time is too slow, as far as they fit the room together.
+func (s *Store) choose(room Room) (chosen []*merge) {
+	slices.SortStableFunc(s.merges, func(a, b *merge) int { return cmp.Compare(a.bytes, b.bytes) })
+	most := 1
+	if s.behindBy(sharedSlacks) {
+		most = s.cfg.Mergers
+	}
+	for _, m := range s.merges {
+		needs := m.bytes
+		if !room.Pinned {
+			needs = min(needs, s.cfg.FileBytes)
+		}
+		if room.Bytes -= needs; room.Bytes < 0 {
+			break
+		}
+		if chosen = append(chosen, m); len(chosen) >= most {
+			break
+		}
+	}
+	return chosen
+}
+
+// advanceAll writes a file of each. No run is in two merges, so they do not disturb each other.
+func (s *Store) advanceAll(ctx context.Context, v *View, merges []*merge) error {
+	var all errgroup.Group
+	for _, m := range merges {
+		all.Go(func() error { return s.advance(ctx, v, m) })
+	}
+	err := all.Wait()
+	s.merges = slices.DeleteFunc(s.merges, func(m *merge) bool { return m.ended })
+	return err
 }
 
 func (s *Store) advance(ctx context.Context, v *View, m *merge) error {
@@ -205,9 +239,7 @@ func (s *Store) advance(ctx context.Context, v *View, m *merge) error {
 	}) {
 		return nil
 	}
-	if m.from = done.End; m.from == nil {
-		s.merges = slices.DeleteFunc(s.merges, func(other *merge) bool { return other == m })
-	}
+	m.from, m.ended = done.End, done.End == nil
 	return nil
 }
 

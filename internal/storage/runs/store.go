@@ -36,6 +36,7 @@ type Config struct {
 	FileBytes  int64 // from which a file is full. It is also how much one step of a merge writes.
 	CacheBytes int64
 	OpenFiles  int
+	Mergers    int // how many merges may advance at once, when one at a time is too slow
 
 	// Fan is how many runs of a kind are merged into one. More cost fewer writes, and more reads.
 	Fan func(kind byte) int
@@ -68,9 +69,9 @@ type Store struct {
 	saved   *View         // guarded by editing. It has the same rows as current, perhaps in other files.
 	working chan struct{} // held for a step that rewrites files
 	merges  []*merge      // under way; guarded by working
-	pacer   pacer         // likewise
+	pacer   pacer
 
-	fullMerges   [kinds]time.Time // when the last merge of all of a kind's runs began; likewise
+	fullMerges   [kinds]time.Time // when the last merge of all of a kind's runs began; guarded by working
 	surveys      [kinds]survey    // likewise
 	lastSurveyed int              // a kind; likewise
 }
@@ -85,6 +86,7 @@ type Save func([]Listing) error
 // caller has older rows of these kinds elsewhere, until [Store.Adopt] has taken the last.
 func Open(cfg Config, list []Listing, beneath bool) (*Store, error) {
 	s := &Store{cfg: cfg, editing: make(chan struct{}, 1), working: make(chan struct{}, 1)}
+	s.pacer.applied, s.pacer.most = cfg.Applied, mostSlacks*cfg.slack()
 	s.cache.resize(cfg.CacheBytes)
 	s.descriptors.limit = cfg.OpenFiles
 	v, err := s.decodeList(list)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -81,6 +82,39 @@ func TestMergesKeepPaceWithTheWrites(t *testing.T) {
 			if r.settle(ample); time.Since(began) < c.least || time.Since(began) > c.most {
 				t.Errorf("with %d bytes applied for each write, 8 MB are merged in %v", c.appliedPerWrite, time.Since(began))
 			}
+		})
+	}
+}
+
+func TestMergesShareTheWorkOnlyWhenOneAtATimeIsTooSlow(t *testing.T) {
+	const fileBytes = 256 << 10
+	for name, c := range map[string]struct {
+		write  time.Duration
+		room   int64
+		atOnce int32
+	}{
+		"one keeps the pace":        {time.Millisecond, ample.Bytes, 1},
+		"it is too slow":            {20 * time.Millisecond, ample.Bytes, 3},
+		"the disk has room for two": {20 * time.Millisecond, 2 * fileBytes, 2},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			r, d := newRig(t, fileBytes, rows{}), newDraws()
+			d.keys, r.cfg.Mergers = 20_000, 3
+			for range 6 {
+				r.commit(Change{}, d.rows(10_000, true))
+			}
+			var writing, most atomic.Int32
+			r.beforeWrite = func() {
+				if now := writing.Add(1); now > most.Load() {
+					most.Store(now)
+				}
+				time.Sleep(c.write)
+				writing.Add(-1)
+			}
+			if r.settle(Room{Bytes: c.room}); most.Load() != c.atOnce || r.Late() {
+				t.Errorf("if %s, %d merges write at once; late at the end: %v", name, most.Load(), r.Late())
+			}
+			r.now().checkAndRelease(t)
 		})
 	}
 }
