@@ -28,7 +28,7 @@ until_second() { sleep "$(awk -v at="$1" -v now="$EPOCHREALTIME" 'BEGIN { print 
 
 start() {
   local node=$1 address=${machines[index]} zone=z$((index % 3))
-  local peer=$((7400 + node % EACH)) http=$((7700 + node % EACH))
+  local peer=$((7400 + node % EACH * 10)) http=$((7700 + node % EACH))
   [ "$ZONES" = three ] || zone=$(side "$index")
   "$BIN/parcelwise" serve --keys "$KEYS" --name "n$node" --machine "m$index" --zone "$zone" --data "$STORE/n$node" \
     --listen "0.0.0.0:$peer" --advertise "$address:$peer" --http "0.0.0.0:$http" --advertise-url "https://$address:$http" \
