@@ -430,3 +430,4 @@ Where the runtime had guessed, it now records the missing fact, has the user sta
 - [560](560-a-promotion-names-its-primary.md) A repeated promotion names its primary.
 - [561](561-a-reply-is-judged-by-its-own-host.md) An omitted enum is judged by the host that wrote the reply.
 - [595](595-a-newcomers-first-ten-minutes.md) A newcomer's first ten minutes.
+- [596](596-the-first-target-on-this-engine.md) The first target on this engine.
