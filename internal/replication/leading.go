@@ -167,6 +167,10 @@ func (g *group) keepsUp(r Replica, now tick) bool {
 // keeps up, so it cannot take back a shard that it just lost.
 func (g *group) yieldToPreferred(now tick) {
 	line := g.candidates()
+	// The longest log wins a failover, however busy its node. That one should not wait for gossip to give the old leader up.
+	if g.store.pressure.pressed {
+		line = slices.DeleteFunc(line, g.store.Transport.Silent)
+	}
 	if len(line) == 0 || line[0] == g.store.self || g.takeover.waits {
 		g.transfereeReady = 0
 		return

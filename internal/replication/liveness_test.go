@@ -52,6 +52,35 @@ func TestBusyLeaderIsMissedSoonerThanAQuietOne(t *testing.T) {
 	}
 }
 
+// A node with time to spare waits for gossip, since the old leader may only have paused.
+func TestPressedWinnerOfAFailoverYieldsBeforeGossipHasNoticed(t *testing.T) {
+	for _, pressed := range []bool{true, false} {
+		t.Run(fmt.Sprint("pressed=", pressed), func(t *testing.T) {
+			config := three
+			config.Tune = func(c *replication.Config) {
+				c.Advisor = trusting{c.Advisor}
+				if began := time.Now(); pressed {
+					c.Env.Busy = func() time.Duration { return time.Since(began) }
+				}
+			}
+			inWorld(t, config, func(t *testing.T, w *world) {
+				first, second, third := w.Nodes[0], w.Nodes[1], w.Nodes[2]
+				l := w.Prefer(first, rig.Shard)
+				defer w.keepProposing()()
+				time.Sleep(2 * time.Second)
+				w.Net.Cut(ips(first), ips(second))
+				w.set(l, 1, []byte("the second in line lacks this"))
+				w.Isolate(first)
+				w.Leader(rig.Shard, third)
+				time.Sleep(1500 * time.Millisecond)
+				if yielded := second.Lead(rig.Shard) != nil; yielded != pressed {
+					t.Errorf("it has yielded to the second in line: %v", yielded)
+				}
+			})
+		})
+	}
+}
+
 // Each trouble lasts for two minutes, under a command every 20 ms. A failover and its hand-back are two elections.
 func TestNoiseCausesNoStormOfFailovers(t *testing.T) {
 	const ms, length = time.Millisecond, 2 * time.Minute

@@ -44,6 +44,13 @@ var _ = guard([]safeguard{
 		unseen: "it only costs time",
 	},
 	{
+		name: "pressure: a pressed leader passes over a silent node",
+		file: "internal/replication/leading.go",
+		find: "if g.store.pressure.pressed {", put: "if !BROKEN && g.store.pressure.pressed {",
+		test:   "TestPressedWinnerOfAFailoverYieldsBeforeGossipHasNoticed",
+		unseen: "it only costs time",
+	},
+	{
 		name: "pressure: an overloaded node limits its copies",
 		file: "internal/replication/pressure.go",
 		find: "busy || overloaded", put: "busy || overloaded && !BROKEN",
