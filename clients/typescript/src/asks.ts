@@ -8,13 +8,15 @@ const maxUnderWay = 64;
 const maxAhead = 256; // first questions that do not wait
 const slotMs = 250; // after which a question no longer counts, so that those about a stuck shard hold others up little
 const slotSteps = 10; // a slot runs out in steps, so a spell in which this process could hear no answer uses up only one
-const longestWaitMs = 15_000; // a late start skips turns
+const longestWaitMs = 15_000; // for a question that cannot look back, since its late start skips turns
 
 /** The questions to one node. */
 export class Asks {
   readonly #waiting = new Set<() => void>();
   #underWay = 0;
   #ahead = 0;
+  /** When a question that had waited for its turn was last answered, by `performance.now()`. */
+  movedAt = -Infinity;
 
   get full(): boolean {
     return this.#underWay >= maxUnderWay;
@@ -22,7 +24,7 @@ export class Asks {
 
   /** Asks at once, or in a large crowd in its turn. */
   async runAhead<T>(ask: () => Promise<T>, signal: AbortSignal): Promise<T> {
-    if (this.#ahead >= maxAhead) return this.run(ask, signal);
+    if (this.#ahead >= maxAhead) return this.run(ask, signal, true);
     this.#ahead++;
     try {
       return await ask();
@@ -35,8 +37,8 @@ export class Asks {
    * Asks in its turn, unless the signal says that another node has answered. In a crowd it has a second turn, since
    * this process may have been too busy to hear the answer to the first.
    */
-  async run<T>(ask: () => Promise<T>, signal: AbortSignal): Promise<T> {
-    const [deadline, crowded] = [performance.now() + longestWaitMs, this.full];
+  async run<T>(ask: () => Promise<T>, signal: AbortSignal, looksBack: boolean): Promise<T> {
+    const [deadline, crowded] = [looksBack ? Infinity : performance.now() + longestWaitMs, this.full];
     try {
       return await this.#inTurn(ask, deadline, signal);
     } catch (error) {
@@ -46,8 +48,9 @@ export class Asks {
   }
 
   async #inTurn<T>(ask: () => Promise<T>, deadline: number, signal: AbortSignal): Promise<T> {
-    if (this.#underWay < maxUnderWay) this.#underWay++;
-    else await this.#waitForSlot(signal);
+    const waits = this.full;
+    if (waits) await this.#waitForSlot(signal);
+    else this.#underWay++;
     let holdsSlot = true;
     let timer: ReturnType<typeof setTimeout> | undefined;
     const leave = () => {
@@ -63,7 +66,9 @@ export class Asks {
     try {
       signal.throwIfAborted();
       if (performance.now() > deadline) throw new Error("too many watches began at once");
-      return await ask();
+      const answer = await ask();
+      if (waits) this.movedAt = performance.now();
+      return answer;
     } finally {
       clearTimeout(timer);
       leave();

@@ -103,6 +103,8 @@ export interface Patience {
   isMeasurement?: boolean;
   /** Its answer is due at once, and it ends if another node takes over from this one. */
   watched?: boolean;
+  /** Silence is counted in so many timers in a row, so that a spell in which this process is too busy uses up only one. */
+  steps?: number;
 }
 
 /** A 200, with what its headers say of the node's load. */
@@ -159,7 +161,7 @@ export class Node {
   /** Makes one attempt, as far as the headers of a 200. */
   async open(
     request: Request,
-    { ms, deadline = Infinity, answerWithinMs = answerWithin * ms, signal, isMeasurement, watched }: Patience,
+    { ms, deadline = Infinity, answerWithinMs = answerWithin * ms, signal, isMeasurement, watched, steps = 1 }: Patience,
   ): Promise<Answer<AsyncIterable<string>> & { headers: Headers }> {
     const headers: Record<string, string> = { ...request.headers };
     headers["Keelhaul-Timeout-Ms"] = String(Math.max(Math.floor(answerWithinMs), 1));
@@ -189,13 +191,16 @@ export class Node {
       attempt.abort(new (signal?.aborted ? Error : Silence)(`${this.url} stayed silent for too long`));
     };
     let watchdog: ReturnType<typeof setTimeout> | undefined;
+    const abortIn = (ms: number, left = steps) => {
+      watchdog = setTimeout(left > 1 ? () => abortIn(ms, left - 1) : abort, ms / steps);
+    };
     const heard = () => {
       if (watchdog === undefined) return;
       clearTimeout(watchdog);
-      watchdog = setTimeout(abort, Math.min(silenceMs, deadline - performance.now()));
+      abortIn(Math.min(silenceMs, deadline - performance.now()));
     };
     const patiently = async <T>(step: Promise<T>): Promise<T> => {
-      watchdog = setTimeout(abort, silenceMs);
+      abortIn(silenceMs);
       signal?.addEventListener("abort", abort);
       if (signal?.aborted) abort();
       try {

@@ -23,6 +23,7 @@ const blindUploadMs = 5000;
 // Each attempt at a read begins the work anew, and a large state can take seconds to show. So once two have used up their
 // time at nodes that were there to say so, each gets one attempt's time more than the last, up to so many.
 const maxExtraAttempts = 4;
+const silenceSteps = 8; // of a stream: more than the turns of the event loop that it takes to connect and be answered
 const askedAtOnce = 5; // nodes, for where a watch starts
 const askAgainWithinMs = 250; // if they fail at once, as on a connection that was dead
 
@@ -119,9 +120,9 @@ export class Nodes {
     return (await node.document<T>(request, { ms, answerWithinMs, deadline, signal })).body;
   }
 
-  /** Opens a stream of turns from a position. */
+  /** Opens a stream of turns from a position. That skips nothing however late it is, unlike a question about the present. */
   stream(request: ActorRequest, from: number, limit: Limit): Promise<Stream> {
-    const patience = this.#heartbeat(limit.signal);
+    const patience = { ...this.#heartbeat(limit.signal), steps: silenceSteps };
     return this.#persist(request, limit, (_, choose) => Stream.open(choose(), request, patience, from));
   }
 
@@ -147,6 +148,7 @@ export class Nodes {
    * Returns the first of several nodes' answers about the present. Any turn before the answer is left out, and nothing
    * shows it. So this is not retried at leisure, unless a late attempt `looksBack`. Then a crowd needs no spare
    * questions, and silent nodes are asked again one by one, since this process may have been too busy to hear them.
+   * Nor is the time that a crowd takes to get through any node's fault, so the time-out begins anew while that moves.
    */
   async #atOnce<T>(
     request: ActorRequest,
@@ -174,11 +176,17 @@ export class Nodes {
     };
     signal?.throwIfAborted();
     signal?.addEventListener("abort", end);
-    const timer = atDeadline(deadline, end);
+    const nodes = this.routes.several(this.routes.host(request.slice), askedAtOnce);
+    const timeoutMs = deadline - performance.now();
+    const timeOut = () => {
+      const later = Math.max(...nodes.map((node) => node.asks.movedAt)) + timeoutMs;
+      if (looksBack && later > performance.now()) timer = atDeadline(later, timeOut);
+      else end();
+    };
+    let timer = atDeadline(deadline, timeOut);
     try {
-      const nodes = this.routes.several(this.routes.host(request.slice), askedAtOnce);
       const first = this.routes.anyUp(nodes)!;
-      const inTurn = (node: Node) => node.asks.run(() => ask(node), over.signal);
+      const inTurn = (node: Node) => node.asks.run(() => ask(node), over.signal, looksBack);
       const unable = new Set<Node>(); // they have said so
       const noted = (node: Node, asking: Promise<T | Problem>) =>
         asking.catch((error) => {

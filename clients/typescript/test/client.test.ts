@@ -611,6 +611,55 @@ test("a crowd of watches asks in turn, and none starts late for a node that is s
   }
 });
 
+test("a crowd of watches outlasts its time-out while nodes answer, and no longer", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  let now = 0;
+  t.mock.method(performance, "now", () => now);
+  const [crowd, timeoutMs] = [2000, 1000];
+  for (const answers of [crowd, 1000]) {
+    const asked: (() => void)[] = [];
+    const fetch: Fetch = async (url, { signal }) => {
+      if (!url.includes("peek=true")) return Response.json({ status: 410, code: "expired" }, { status: 410 }); // it has begun
+      await new Promise<void>((resolve, reject) => {
+        asked.push(resolve);
+        signal.addEventListener("abort", () => reject(signal.reason));
+      });
+      return new Response("id: 0\n\n", { headers: { "Keelhaul-Looked-Back": "true" } });
+    };
+    const client = new Client({ urls: ["http://node"], fetch, timeoutMs });
+    const ends: string[] = [];
+    for (let i = 0; i < crowd; i++) client.actor("t", `k${i}`).watch().next().catch((e) => ends.push(e.code ?? e.name));
+    let [answered, answeredAt] = [0, now];
+    for (await settle(); ends.length < crowd && now < answeredAt + 2 * timeoutMs; await settle()) {
+      for (const answer of asked.splice(0, Math.min(100, answers - answered))) {
+        [answered, answeredAt] = [answered + 1, now];
+        answer();
+      }
+      now += 100;
+      t.mock.timers.tick(100);
+    }
+    assert.equal(ends.filter((end) => end === "expired").length, answers);
+    assert.equal(ends.filter((end) => end === "Unavailable").length, crowd - answers);
+  }
+});
+
+test("a watch does not take its own process's lateness for a node's silence", async () => {
+  let opened = 0;
+  const fetch: Fetch = async (url, { signal }) => {
+    if (url.includes("/watch")) {
+      opened++;
+      await settle();
+      Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 2100); // past the heartbeat
+      await new Promise((wake) => setTimeout(wake, 1)); // timers that are due run before an answer is read
+      signal.throwIfAborted();
+    }
+    return Response.json({ status: 410, code: "expired" }, { status: 410 }); // it has begun
+  };
+  const client = new Client({ urls: ["http://node"], fetch, attemptTimeoutMs: 1000, timeoutMs: 2000 });
+  await assert.rejects(client.actor("t", "k").watch({ from: 1 }).next(), { code: "expired" });
+  assert.equal(opened, 1);
+});
+
 test("a call gets past a queue of calls that hang", async (t) => {
   t.mock.timers.enable({ apis: ["setTimeout"] });
   const fetch: Fetch = async (url) =>
