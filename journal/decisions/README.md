@@ -429,5 +429,7 @@ Where the runtime had guessed, it now records the missing fact, has the user sta
 - [551](551-the-full-size-after-the-mends-of-overload.md) The full size after the mends of overload, and the debt of merges.
 - [560](560-a-promotion-names-its-primary.md) A repeated promotion names its primary.
 - [561](561-a-reply-is-judged-by-its-own-host.md) An omitted enum is judged by the host that wrote the reply.
+- [562](562-a-crowd-waits-for-its-own-process.md) A crowd of watches waits for its own process.
+- [563](563-two-losses-that-stay-open.md) Two losses that have neither a fix nor a proof.
 - [595](595-a-newcomers-first-ten-minutes.md) A newcomer's first ten minutes.
 - [596](596-the-first-target-on-this-engine.md) The first target on this engine.

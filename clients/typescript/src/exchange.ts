@@ -103,7 +103,7 @@ export interface Patience {
   isMeasurement?: boolean;
   /** Its answer is due at once, and it ends if another node takes over from this one. */
   watched?: boolean;
-  /** Silence is counted in so many timers in a row, so that a spell in which this process is too busy uses up only one. */
+  /** Silence is counted in so many timers in a row, of which a busy spell of this process uses up only one. */
   steps?: number;
 }
 
@@ -159,10 +159,9 @@ export class Node {
   }
 
   /** Makes one attempt, as far as the headers of a 200. */
-  async open(
-    request: Request,
-    { ms, deadline = Infinity, answerWithinMs = answerWithin * ms, signal, isMeasurement, watched, steps = 1 }: Patience,
-  ): Promise<Answer<AsyncIterable<string>> & { headers: Headers }> {
+  async open(request: Request, patience: Patience): Promise<Answer<AsyncIterable<string>> & { headers: Headers }> {
+    const { ms, deadline = Infinity, answerWithinMs = answerWithin * ms, steps = 1 } = patience;
+    const { signal, isMeasurement, watched } = patience;
     const headers: Record<string, string> = { ...request.headers };
     headers["Keelhaul-Timeout-Ms"] = String(Math.max(Math.floor(answerWithinMs), 1));
     const echo = (headers[echoHeader] = crypto.randomUUID());

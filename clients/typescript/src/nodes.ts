@@ -120,7 +120,7 @@ export class Nodes {
     return (await node.document<T>(request, { ms, answerWithinMs, deadline, signal })).body;
   }
 
-  /** Opens a stream of turns from a position. That skips nothing however late it is, unlike a question about the present. */
+  /** Opens a stream of turns from a position. Unlike a question about the present, it skips nothing by being late. */
   stream(request: ActorRequest, from: number, limit: Limit): Promise<Stream> {
     const patience = { ...this.#heartbeat(limit.signal), steps: silenceSteps };
     return this.#persist(request, limit, (_, choose) => Stream.open(choose(), request, patience, from));

@@ -46,3 +46,5 @@ That last sentence was wrong: a late question can say how late it is, and the ho
 That ended only the late starts. Watches still fail on a starved machine, so the bug is **open again**: see entry 361.
 
 Later, the slot's 250 ms proved to count the process's own work. Short of CPU, slots ran out before any answer could be heard, and each let in another question: with eight copies of the crowd's test on a core, all 16 runs had 448 or more under way. A slot now runs out in ten steps, and a busy spell uses up one. None of 16 runs failed.
+
+**It is fixed** by [entry 562](../../decisions/562-a-crowd-waits-for-its-own-process.md): the process's own queue and lateness no longer count against a watch.

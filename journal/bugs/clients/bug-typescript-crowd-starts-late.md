@@ -18,7 +18,7 @@ So one that has had to wait gets a second turn, within the same 15 s. None then 
 **Cost.** Only in a crowd. A watch whose first node is silent waits for a spare question: beside a paused node, the last of 3,000 saw its first turn after 12 to 15 s, against 11 s with all paced and 17 s in the last release, where 1,353 failed.
 A crowd that asks about a stuck shard takes longer to fail.
 
-**What is left.** `crowd_of_watches_fails_on_a_sound_cluster` is **open again**. On a machine with far more work than it could do, 4,833 of those 5,000 failed, as the process was too slow to hear their answers. The last release does likewise.
+**What is left.** `crowd_of_watches_fails_on_a_sound_cluster` was open again, until [entry 562](../../decisions/562-a-crowd-waits-for-its-own-process.md). On a machine with far more work than it could do, 4,833 of those 5,000 failed, as the process was too slow to hear their answers. The last release does likewise.
 We tried giving a first question that fails in a crowd a paced second turn. On such a machine most then ran out of their 15 s instead.
 
 Entry 343 has since made that rarer, and entry 361 found that it still happens.
