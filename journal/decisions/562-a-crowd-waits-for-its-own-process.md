@@ -25,5 +25,6 @@ Three real nodes, 2,000 watches, and a turn for each after 10 s. The client ran 
 The 21 failed as they opened their streams. The second change was not run alone on real nodes.
 
 In the first two pairs of runs at 60 ms the script's own sends ran out of time, with either client: 1,904 and 1,881 before, and 858 and 1,764 after. A send's time-out is the caller's limit and stays as it is. Watches whose actor so had no turn were still waiting at the end, and show nothing.
+In two earlier, unpaired runs of the first change, at 50 and 110 ms, no watch failed, but 1,779 and 1,241 sends did. The unchanged client at 50 ms had lost 202 watches and no send. Watches that go on trying do take CPU from sends.
 
 **Tests.** The script passed unless its machine happened to be starved. Two tests in `client.test.ts` replace it, and each fails without its change: "a crowd of watches outlasts its time-out while nodes answer, and no longer", and "a watch does not take its own process's lateness for a node's silence".
