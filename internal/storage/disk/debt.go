@@ -42,7 +42,7 @@ type debt struct {
 	flushes   flushSizes
 }
 
-// Debt is how far compaction has fallen behind the writes, in flushes.
+// Debt is how far compaction has fallen behind the writes, in flushes, or else in merges of the runs.
 //
 // The store never slows a write for it, since that would stop Raft. But each flush that
 // waits makes reads dearer, and those take the processor from compaction, so a debt

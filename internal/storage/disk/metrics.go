@@ -16,7 +16,7 @@ var (
 	debtDesc    = prometheus.NewDesc("keelhaul_disk_compaction_debt_bytes", "Estimated bytes that compactions have yet to rewrite.", nil, nil)
 	readAmpDesc = prometheus.NewDesc("keelhaul_disk_read_amplification", "Tables that a read may have to consult.", nil, nil)
 	mergedDesc  = prometheus.NewDesc("keelhaul_disk_merged_bytes_total", "Bytes that the sorted runs' merges have written.", nil, nil)
-	backlogDesc = prometheus.NewDesc("keelhaul_disk_merge_debt", "Flushes by which merges are too far behind. Above 0, sends are slowed.", nil, nil)
+	backlogDesc = prometheus.NewDesc("keelhaul_disk_merge_debt", "Merges that are overdue. Above 0, the rate of sends is limited.", nil, nil)
 	stalledDesc = prometheus.NewDesc("keelhaul_disk_stalled", "1 while a write or a read has been stuck for seconds.", nil, nil)
 )
 

@@ -51,7 +51,8 @@ func (s *Store) tiers(runs stack, fan int) iter.Seq[stack] {
 	}
 }
 
-// Debt is how many runs some kind has beyond those that are being merged and those that gather meanwhile.
+// Debt is how many merges some kind needs beyond those that are under way and those that gather meanwhile.
+// Were it counted in runs, the end of one merge would take it from its worst to none, and admission would swing with it.
 func (s *Store) Debt() int { return s.current.Load().debt }
 
 func (s *Store) debtOf(v *View) (most int) {
@@ -60,7 +61,7 @@ func (s *Store) debtOf(v *View) (most int) {
 		for tier := range s.tiers(runs, fan) {
 			debt += max(0, len(tier)-3*fan)
 		}
-		most = max(most, debt)
+		most = max(most, (debt+fan-1)/fan)
 	}
 	return most
 }

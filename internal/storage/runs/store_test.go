@@ -43,7 +43,7 @@ func TestRunsThatWaitForAMergeAreADebt(t *testing.T) {
 	for range 20 {
 		r.commit(Change{}, d.fresh(50, 80))
 	}
-	if r.step(Room{Bytes: 1 << 10}) || r.Debt() != 8 {
+	if r.step(Room{Bytes: 1 << 10}) || r.Debt() != 2 {
 		t.Errorf("with no room for a merge, the debt is %d", r.Debt())
 	}
 	if r.settle(ample); r.Debt() != 0 {
