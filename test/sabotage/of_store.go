@@ -91,6 +91,12 @@ var _ = guard([]safeguard{
 		test: "TestUrgentCopyLeavesRoomForTheEntriesInTheLog", unseen: "its disks are never full",
 	},
 	{
+		name: "room: a merge counts what copies have claimed",
+		file: "internal/storage/disk",
+		find: "copying := uint64(m.space.spending.copying.Load())", put: "copying := map[bool]uint64{false: uint64(m.space.spending.copying.Load())}[BROKEN]",
+		test: "TestMergesLeaveTheRoomThatCopiesHaveClaimed", unseen: "its disks are never full",
+	},
+	{
 		name: "flush: a late one goes first",
 		file: "internal/storage/disk",
 		find: "if p == nil || !p.heldUp() {", put: "if BROKEN || p == nil || !p.heldUp() {",

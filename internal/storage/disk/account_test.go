@@ -393,3 +393,18 @@ func TestUrgentCopyLeavesRoomForTheEntriesInTheLog(t *testing.T) {
 		wantGranted(true)
 	})
 }
+
+func TestMergesLeaveTheRoomThatCopiesHaveClaimed(t *testing.T) {
+	const free, claimed = 64 << 20, 16 << 20
+	files := vfs.NewMem()
+	files.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: free, TotalBytes: tightDisk})
+	d := mustOpen(t, files)
+	defer d.Close()
+	before := d.maintenance.merger.room().Bytes
+	written := d.ClaimForCopy(claimed, false, false)
+	beside := d.maintenance.merger.room().Bytes
+	written()
+	if after := d.maintenance.merger.room().Bytes; beside != before-claimed/2 || after != before {
+		t.Errorf("a merge may write %d bytes before a copy's claim, %d beside it and %d after it", before, beside, after)
+	}
+}

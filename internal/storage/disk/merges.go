@@ -125,11 +125,12 @@ func (m merger) rest(ctx context.Context, room runs.Room) error {
 // room allows a step half of what is free, since it writes before it frees, and a full disk stops the node.
 // A snapshot may be open for hours and keeps every file that it saw, so then the reserve is left alone.
 func (m merger) room() runs.Room {
+	copying := uint64(m.space.spending.copying.Load()) // first, or a write that ends in between would count in neither
 	usage, err := m.space.spare()
 	if err != nil {
 		return runs.Room{Bytes: math.MaxInt64}
 	}
-	free, pinned := usage.AvailBytes, m.tree.db.Metrics().Snapshots.Count > 0
+	free, pinned := usage.AvailBytes-min(usage.AvailBytes, copying), m.tree.db.Metrics().Snapshots.Count > 0
 	if pinned {
 		free -= min(free, ampleFrom(usage, m.space.buffer))
 	}
