@@ -28,3 +28,10 @@ In the first two pairs of runs at 60 ms the script's own sends ran out of time, 
 In two earlier, unpaired runs of the first change, at 50 and 110 ms, no watch failed, but 1,779 and 1,241 sends did. The unchanged client at 50 ms had lost 202 watches and no send. Watches that go on trying do take CPU from sends.
 
 **Tests.** The script passed unless its machine happened to be starved. Two tests in `client.test.ts` replace it, and each fails without its change: "a crowd of watches outlasts its time-out while nodes answer, and no longer", and "a watch does not take its own process's lateness for a node's silence".
+
+## What is left
+
+A tester who wrote none of this ran 1,500 watches on a client that was stopped for three quarters of the time. None failed on a sound cluster or with a dead node, and with all nodes paused all ended after 32 s. With a paused host 350 ended with `expired`.
+
+But a turn that was sent 1 s after the call was skipped in silence by 60, 244 and 575 watches (sound, paused, dead), and before this change by 107, 73 and 435. `ago_ms` cannot cover the question's own way to the node, which on such a client takes seconds.
+The manual promises only the place that the first node to answer sees, so this is listed as a limit. To end it, the host would give the age of that turn, and a client whose round trip was longer would refuse or start earlier. A far client of a busy actor would then always do so. That was not built.
