@@ -3,6 +3,7 @@ package drill
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -51,6 +52,9 @@ func storm(s *stage) {
 }
 
 func (s *stage) weather(crowd []spot) {
+	if len(crowd) == 0 && s.Crowd > 0 {
+		s.try(errors.New("the victims host no shard, so their death is no storm"))
+	}
 	s.begin()
 	others := s.read(s.spared)
 	s.strike()
