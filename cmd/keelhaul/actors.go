@@ -26,7 +26,7 @@ import (
 var errUnprinted = errors.New("the message is applied, but its answer could not be printed")
 
 // withActor runs f on the actor that arg names, with a client and --timeout.
-func (c *cli) withActor(ctx context.Context, arg string, f func(context.Context, *client.Client, ident.Actor) error) error {
+func (c *connection) withActor(ctx context.Context, arg string, f func(context.Context, *client.Client, ident.Actor) error) error {
 	actor, err := parseActor(arg)
 	if err != nil {
 		return err
@@ -54,7 +54,7 @@ func checkKey(ctx context.Context, cluster *client.Client, a ident.Actor) error 
 }
 
 // withClient is withActor without the health check.
-func (c *cli) withClient(ctx context.Context, actor ident.Actor, f func(context.Context, *client.Client, ident.Actor) error) error {
+func (c *connection) withClient(ctx context.Context, actor ident.Actor, f func(context.Context, *client.Client, ident.Actor) error) error {
 	cluster, err := c.newClient()
 	if err != nil {
 		return err
@@ -68,7 +68,7 @@ func (c *cli) withClient(ctx context.Context, actor ident.Actor, f func(context.
 	return f(ctx, cluster, actor)
 }
 
-func (c *cli) sendCommand() *cobra.Command {
+func sendCommand(conn *connection, term *terminal) *cobra.Command {
 	var id string
 	cmd := &cobra.Command{
 		Use:   "send TYPE[/KEY] MESSAGE [BODY]",
@@ -81,7 +81,7 @@ Standard input may be gzipped.`,
 		Example: `  keelhaul send shipment/box-1 customs_fee '{"account": "acme", "cents": 900}' --id customs/812`,
 		Args:    cobra.RangeArgs(2, 3),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			body, err := c.readBody(cmd.Context(), args[2:])
+			body, err := readBody(cmd.Context(), term, args[2:])
 			if err != nil {
 				return err
 			}
@@ -90,23 +90,23 @@ Standard input may be gzipped.`,
 					return err
 				}
 			}
-			if err := c.awaitNode(cmd.Context()); err != nil {
+			if err := conn.awaitNode(cmd.Context(), term.log); err != nil {
 				return err
 			}
-			target, id, err := c.addressFromBody(cmd.Context(), args[0], args[1], id, body)
+			target, id, err := addressFromBody(cmd.Context(), conn, args[0], args[1], id, body)
 			if err != nil {
 				return err
 			}
 			// A write to a closed pipe must fail like any other, and not end the process before it has named the id.
 			signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
-			return c.withActor(cmd.Context(), target, func(ctx context.Context, cluster *client.Client, to ident.Actor) error {
+			return conn.withActor(cmd.Context(), target, func(ctx context.Context, cluster *client.Client, to ident.Actor) error {
 				id, ack, err := sendWithAnID(ctx, cluster, client.Message{Type: to.Type, Key: to.Key, Name: args[1], ID: id, Body: body})
 				if api.HasCode(err, api.CodeExpired) {
 					return fmt.Errorf("%w\nDo not send %q again; read the actor's state to see whether it was applied", err, id)
 				} else if errors.Is(err, client.ErrUnknown) {
 					return fmt.Errorf("%w\nTo settle it, send it again with --id %q", err, id)
 				} else if problem, ok := errors.AsType[*api.Error](err); ok && problem.First != nil {
-					return errors.Join(err, c.printFirst(id, problem))
+					return errors.Join(err, printFirst(term, id, problem))
 				} else if err != nil {
 					return err
 				}
@@ -114,7 +114,7 @@ Standard input may be gzipped.`,
 					ID string `json:"id"`
 					client.Ack
 				}{id, ack}
-				err = c.print(document, func(w io.Writer) {
+				err = term.print(document, func(w io.Writer) {
 					row(w, "ID", "POSITION", "TOKEN", "DUPLICATE", "REPLY")
 					row(w, id, ack.Position, ack.Token, ack.Duplicate, answerText(string(ack.Reply), ack.Erased))
 				})
@@ -138,12 +138,12 @@ func answerText(text string, erased bool) string {
 }
 
 // printFirst shows the answer that an id has had, where that may have been to another message.
-func (c *cli) printFirst(id string, problem *api.Error) error {
+func printFirst(term *terminal, id string, problem *api.Error) error {
 	document := struct {
 		ID string `json:"id"`
 		*api.Error
 	}{id, problem}
-	return c.print(document, func(w io.Writer) {
+	return term.print(document, func(w io.Writer) {
 		first, outcome := problem.First, "applied"
 		if first.Refused {
 			outcome = "refused"
@@ -153,31 +153,14 @@ func (c *cli) printFirst(id string, problem *api.Error) error {
 	})
 }
 
-// readInput reads a body from standard input. That read cannot be interrupted, so it is left behind when ctx ends.
-func (c *cli) readInput(ctx context.Context) ([]byte, error) {
-	var body []byte
-	done := make(chan error, 1)
-	go func() {
-		var err error
-		body, err = io.ReadAll(io.LimitReader(c.in, api.MaxBodyBytes+1))
-		done <- err
-	}()
-	select {
-	case err := <-done:
-		return body, err
-	case <-ctx.Done():
-		return nil, context.Cause(ctx)
-	}
-}
-
-func (c *cli) readBody(ctx context.Context, args []string) ([]byte, error) {
+func readBody(ctx context.Context, term *terminal, args []string) ([]byte, error) {
 	if len(args) == 0 {
 		return []byte("{}"), nil
 	}
 	body := []byte(args[0])
 	if args[0] == "-" {
 		var err error
-		if body, err = c.readInput(ctx); err != nil {
+		if body, err = term.readInput(ctx); err != nil {
 			return nil, fmt.Errorf("reading the body: %w", err)
 		}
 	}
@@ -194,19 +177,19 @@ func (c *cli) readBody(ctx context.Context, args []string) ([]byte, error) {
 	return body, nil
 }
 
-func (c *cli) getCommand() *cobra.Command {
+func getCommand(conn *connection, term *terminal) *cobra.Command {
 	return &cobra.Command{
 		Use:     "get TYPE/KEY",
 		Short:   "Show an actor's state",
 		Example: "  keelhaul get account/acme",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			return c.withActor(cmd.Context(), args[0], func(ctx context.Context, cluster *client.Client, of ident.Actor) error {
+			return conn.withActor(cmd.Context(), args[0], func(ctx context.Context, cluster *client.Client, of ident.Actor) error {
 				state, err := cluster.Read(ctx, of.Type, of.Key)
 				if err != nil {
 					return err
 				}
-				return c.print(state, func(w io.Writer) {
+				return term.print(state, func(w io.Writer) {
 					fmt.Fprintf(w, "%v after %s:\n", of, count(int(state.Position), "turn"))
 					writeFields(w, state.State)
 				})
@@ -233,7 +216,7 @@ func writeFields(w io.Writer, value json.RawMessage) {
 	}
 }
 
-func (c *cli) historyCommand() *cobra.Command {
+func historyCommand(conn *connection, term *terminal) *cobra.Command {
 	var from uint64
 	var limit, last int
 	var only turnFlags
@@ -249,13 +232,13 @@ func (c *cli) historyCommand() *cobra.Command {
 			} else if limit < 1 || last < 1 && cmd.Flags().Changed("last") {
 				return usagef("--limit and --last must be at least 1")
 			}
-			return c.withActor(cmd.Context(), args[0], func(ctx context.Context, cluster *client.Client, of ident.Actor) error {
+			return conn.withActor(cmd.Context(), args[0], func(ctx context.Context, cluster *client.Client, of ident.Actor) error {
 				if last > 0 {
 					turns, err := lastTurns(ctx, cluster, of, from, last, filter)
 					if err != nil {
 						return err
 					}
-					return c.print(api.History{Turns: turns}, func(w io.Writer) { writeHistory(w, turns) })
+					return term.print(api.History{Turns: turns}, func(w io.Writer) { writeHistory(w, turns) })
 				}
 				history := api.History{Turns: []api.Turn{}}
 				for turn, err := range cluster.History(ctx, of.Type, of.Key, from) {
@@ -265,12 +248,12 @@ func (c *cli) historyCommand() *cobra.Command {
 						continue
 					}
 					if len(history.Turns) == limit {
-						defer fmt.Fprintf(c.log, "There is more: go on with --from %d\n", turn.Position)
+						defer fmt.Fprintf(term.log, "There is more: go on with --from %d\n", turn.Position)
 						break
 					}
 					history.Turns = append(history.Turns, turn)
 				}
-				return c.print(history, func(w io.Writer) { writeHistory(w, history.Turns) })
+				return term.print(history, func(w io.Writer) { writeHistory(w, history.Turns) })
 			})
 		},
 	}

@@ -18,19 +18,19 @@ import (
 	"github.com/keelhaul/keelhaul/internal/storage/objects"
 )
 
-func (c *cli) archiveCommand() *cobra.Command {
+func archiveCommand(conn *connection, term *terminal) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "archive",
 		Short: "Keep a continuous copy of the cluster, to restore it to any moment",
 		Long: `The nodes upload their shards' logs every second, and a full copy every day. Each
 second's cut can be restored with "keelhaul restore PLACE --at TIME".`,
 	}
-	cmd.AddCommand(c.archiveStartCommand(), c.archiveStatusCommand(), c.archivePruneCommand(), c.archiveStopCommand(),
-		c.archiveExtractCommand(), c.archiveLostCommand())
+	cmd.AddCommand(archiveStartCommand(conn, term), archiveStatusCommand(term), archivePruneCommand(term), archiveStopCommand(conn, term),
+		archiveExtractCommand(term), archiveLostCommand(term))
 	return cmd
 }
 
-func (c *cli) archiveStartCommand() *cobra.Command {
+func archiveStartCommand(conn *connection, term *terminal) *cobra.Command {
 	var keep, baseEvery, cutEvery, wait time.Duration
 	cmd := &cobra.Command{
 		Use:   "start PLACE",
@@ -62,13 +62,13 @@ left out keeps the value that a running archive has.`,
 		}
 		var started api.Archiving
 		began := time.Now()
-		if err := c.insist(cmd.Context(), func(time.Time) error {
-			return c.call(cmd.Context(), http.MethodPost, "/v1/archive/start", request, &started)
+		if err := conn.insist(cmd.Context(), func(time.Time) error {
+			return conn.call(cmd.Context(), http.MethodPost, "/v1/archive/start", request, &started)
 		}); err != nil {
 			return err
 		}
-		outcome := c.awaitFirstCut(cmd.Context(), began, wait)
-		return c.print(started, func(w io.Writer) {
+		outcome := awaitFirstCut(cmd.Context(), conn, began, wait)
+		return term.print(started, func(w io.Writer) {
 			fmt.Fprintf(w, "Archiving to %s: %s.\n%s\n", started.Place, describeSchedule(started.ArchiveSchedule),
 				outcome)
 		})
@@ -86,11 +86,11 @@ func absolutePlace(place string) (string, error) {
 
 // awaitFirstCut waits for one from after a time, since a place that is used again has older ones.
 // It asks the nodes, since this machine may have no access to the place.
-func (c *cli) awaitFirstCut(ctx context.Context, after time.Time, wait time.Duration) (outcome string) {
+func awaitFirstCut(ctx context.Context, conn *connection, after time.Time, wait time.Duration) (outcome string) {
 	var trouble string
 	for giveUp := time.Now().Add(wait); time.Now().Before(giveUp) && wake.After(ctx, askAgainAfter); {
 		var v api.Vitals
-		if c.call(ctx, http.MethodGet, "/v1/cluster/vitals", nil, &v) != nil {
+		if conn.call(ctx, http.MethodGet, "/v1/cluster/vitals", nil, &v) != nil {
 			continue
 		}
 		for _, r := range v.Reports {
@@ -119,7 +119,7 @@ func inDays(d time.Duration) string {
 	return d.String()
 }
 
-func (c *cli) archiveStopCommand() *cobra.Command {
+func archiveStopCommand(conn *connection, term *terminal) *cobra.Command {
 	var request api.StopArchive
 	cmd := &cobra.Command{
 		Use:   "stop",
@@ -133,12 +133,12 @@ the successor lacks. It fires its timers and makes its calls: unplug the service
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			var stopped api.Archiving
-			if err := c.insist(cmd.Context(), func(time.Time) error {
-				return c.call(cmd.Context(), http.MethodPost, "/v1/archive/stop", request, &stopped)
+			if err := conn.insist(cmd.Context(), func(time.Time) error {
+				return conn.call(cmd.Context(), http.MethodPost, "/v1/archive/stop", request, &stopped)
 			}); err != nil {
 				return err
 			}
-			return c.print(stopped, func(w io.Writer) {
+			return term.print(stopped, func(w io.Writer) {
 				if !stopped.On() {
 					fmt.Fprintln(w, "The cluster is not being archived.")
 					return
@@ -166,7 +166,7 @@ func onArchive(cmd *cobra.Command, work func(context.Context, *archive.Archive, 
 	return cmd
 }
 
-func (c *cli) archiveStatusCommand() *cobra.Command {
+func archiveStatusCommand(term *terminal) *cobra.Command {
 	var check bool
 	cmd := &cobra.Command{
 		Use:   "status PLACE",
@@ -180,7 +180,7 @@ func (c *cli) archiveStatusCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := c.print(s, func(w io.Writer) { showArchive(w, s) }); err != nil || !check {
+		if err := term.print(s, func(w io.Writer) { showArchive(w, s) }); err != nil || !check {
 			return err
 		}
 		switch {
@@ -215,7 +215,7 @@ func showArchive(w io.Writer, s archive.Status) {
 	}
 }
 
-func (c *cli) archivePruneCommand() *cobra.Command {
+func archivePruneCommand(term *terminal) *cobra.Command {
 	return onArchive(&cobra.Command{
 		Use:   "prune PLACE",
 		Short: "Delete what is older than the archive's --keep",
@@ -234,7 +234,7 @@ this machine's clock, and always leaves the newest cut. It may be interrupted.`,
 		if result.Status, err = a.Status(ctx); err != nil {
 			return err
 		}
-		return c.print(result, func(w io.Writer) {
+		return term.print(result, func(w io.Writer) {
 			fmt.Fprintf(w, "Deleted %s.\n", count(result.Deleted, "file"))
 			showArchive(w, result.Status)
 		})

@@ -49,7 +49,7 @@ func (f *cutFlags) addScratch(flags *pflag.FlagSet) {
 }
 
 // findCut says which cut it has chosen, since that may be long before the time if the archive was held up then.
-func (c *cli) findCut(ctx context.Context, a *archive.Archive, f cutFlags) (*archive.Record, error) {
+func findCut(ctx context.Context, log io.Writer, a *archive.Archive, f cutFlags) (*archive.Record, error) {
 	r, err := a.CutAt(ctx, f.at)
 	if err != nil {
 		return nil, err
@@ -58,7 +58,7 @@ func (c *cli) findCut(ctx context.Context, a *archive.Archive, f cutFlags) (*arc
 	if now := time.Now(); asked.After(now) {
 		asked, what = now, "now"
 	}
-	fmt.Fprintf(c.log, "The cut --at %s has all that was acknowledged before %s, which is %v before %s.\n",
+	fmt.Fprintf(log, "The cut --at %s has all that was acknowledged before %s, which is %v before %s.\n",
 		archive.Stamp(r.Cut.Until), archive.Stamp(r.Cut.From), asked.Sub(r.Cut.From).Round(time.Millisecond), what)
 	return r, nil
 }
@@ -75,10 +75,10 @@ func (f cutFlags) inScratch(work func(dir string, s backup.Scratch) error) error
 }
 
 // restoreCut makes a backup of the cut, and restores that. So nothing is founded until all of it has been checked.
-func (c *cli) restoreCut(ctx context.Context, from backup.Store, f cutFlags, t backup.Target,
+func restoreCut(ctx context.Context, log io.Writer, from backup.Store, f cutFlags, t backup.Target,
 	o backup.Options) (m *backup.Manifest, err error) {
 	a := archive.In(from)
-	cut, err := c.findCut(ctx, a, f)
+	cut, err := findCut(ctx, log, a, f)
 	if err != nil {
 		return nil, err
 	}
@@ -94,7 +94,7 @@ func (c *cli) restoreCut(ctx context.Context, from backup.Store, f cutFlags, t b
 		return err
 	})
 	if err == nil {
-		fmt.Fprintf(c.log, "`keelhaul archive lost PLACE --at %s` lists the erasures and calls that this cluster "+
+		fmt.Fprintf(log, "`keelhaul archive lost PLACE --at %s` lists the erasures and calls that this cluster "+
 			"has forgotten.\nIt is not being archived: start that in a new place.\n", archive.Stamp(cut.Cut.Until))
 	}
 	return m, err
@@ -112,7 +112,7 @@ func explainArchive(ctx context.Context, store backup.Store, err error) error {
 		"or check it with `keelhaul archive extract`")
 }
 
-func (c *cli) archiveExtractCommand() *cobra.Command {
+func archiveExtractCommand(term *terminal) *cobra.Command {
 	var f cutFlags
 	var o backup.Options
 	cmd := &cobra.Command{
@@ -134,32 +134,32 @@ be restored, and keeps it beyond --keep. It needs no cluster.`,
 		} else if o.Parallel < 1 {
 			return usagef("--parallel must be at least 1")
 		}
-		cut, err := c.findCut(ctx, a, f)
+		cut, err := findCut(ctx, term.log, a, f)
 		if err != nil {
 			return err
 		}
-		o.Progress = c.showProgress()
+		o.Progress = showProgress(term.log)
 		began := time.Now()
 		return f.inScratch(func(_ string, s backup.Scratch) error {
 			m, err := backup.Extract(ctx, a, cut, s, to, o)
 			if err != nil {
 				return err
 			}
-			return c.printBackup("Wrote", m, began)
+			return printBackup(term, "Wrote", m, began)
 		})
 	})
 }
 
-func (c *cli) printBackup(did string, m *backup.Manifest, began time.Time) error {
+func printBackup(term *terminal, did string, m *backup.Manifest, began time.Time) error {
 	s := m.Summary()
-	return c.print(s, func(w io.Writer) {
+	return term.print(s, func(w io.Writer) {
 		fmt.Fprintf(w, "%s backup %s of %s in %v: %s rows, %s in %s.\n", did, s.ID, s.Began.Format(time.RFC3339),
 			time.Since(began).Round(10*time.Millisecond), humanize.Comma(s.Rows), humanize.IBytes(uint64(s.Bytes)),
 			count(s.Files, "file"))
 	})
 }
 
-func (c *cli) archiveLostCommand() *cobra.Command {
+func archiveLostCommand(term *terminal) *cobra.Command {
 	var f cutFlags
 	cmd := &cobra.Command{
 		Use:   "lost PLACE --at TIME",
@@ -172,11 +172,11 @@ is incomplete: it lacks whatever had not reached the archive when the cluster en
 	f.addAt(cmd.Flags())
 	_ = cmd.MarkFlagRequired("at")
 	return onArchive(cmd, func(ctx context.Context, a *archive.Archive, _ []string) error {
-		cut, err := c.findCut(ctx, a, f)
+		cut, err := findCut(ctx, term.log, a, f)
 		if err != nil {
 			return err
 		}
-		lines, erasures, calls := json.NewEncoder(c.out), 0, 0
+		lines, erasures, calls := json.NewEncoder(term.out), 0, 0
 		if err := replay.Lost(ctx, a, cut, backup.DefaultParallel, func(e api.LostEffect) error {
 			if e.Erased {
 				erasures++
@@ -187,7 +187,7 @@ is incomplete: it lacks whatever had not reached the archive when the cluster en
 		}); err != nil {
 			return err
 		}
-		fmt.Fprintf(c.log, "Found %s and %s. Any that never reached the archive are missing from the list.\n",
+		fmt.Fprintf(term.log, "Found %s and %s. Any that never reached the archive are missing from the list.\n",
 			count(erasures, "erasure"), count(calls, "call"))
 		return nil
 	})

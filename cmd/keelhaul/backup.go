@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"io"
 	"os"
 	"time"
 
@@ -16,7 +17,7 @@ import (
 const placeHelp = `PLACE is a folder, or s3://BUCKET/PREFIX. For S3 the usual AWS variables and files
 give the credentials, and $AWS_ENDPOINT_URL names a store other than Amazon's.`
 
-func (c *cli) backupCommand() *cobra.Command {
+func backupCommand(conn *connection, term *terminal) *cobra.Command {
 	var o backup.Options
 	var nodeRate int
 	cmd := &cobra.Command{
@@ -36,21 +37,21 @@ is unavailable for a minute. Then take it again.
 		Args:    cobra.ExactArgs(1),
 	}
 	cmd.Flags().IntVar(&nodeRate, "node-rate", backup.DefaultNodeRate>>20, "the most `MiB` a second to read from one node")
-	c.onBackup(cmd, &o, "Wrote", func(ctx context.Context, store backup.Store) (*backup.Manifest, error) {
+	onBackup(term, cmd, &o, "Wrote", func(ctx context.Context, store backup.Store) (*backup.Manifest, error) {
 		if nodeRate < 1 {
 			return nil, usagef("--node-rate must be at least 1")
 		}
 		o.NodeRate = nodeRate << 20
-		if _, err := c.view(ctx); err != nil { // a wrong address should not be tried for a minute
+		if _, err := conn.view(ctx); err != nil { // a wrong address should not be tried for a minute
 			return nil, err
 		}
-		return backup.Take(ctx, &backup.Cluster{URLs: c.urls, HTTP: c.http}, store, o)
+		return backup.Take(ctx, &backup.Cluster{URLs: conn.urls, HTTP: conn.http}, store, o)
 	})
-	cmd.AddCommand(c.verifyCommand())
+	cmd.AddCommand(verifyCommand(term))
 	return cmd
 }
 
-func (c *cli) verifyCommand() *cobra.Command {
+func verifyCommand(term *terminal) *cobra.Command {
 	var o backup.Options
 	cmd := &cobra.Command{
 		Use:   "verify PLACE",
@@ -58,13 +59,13 @@ func (c *cli) verifyCommand() *cobra.Command {
 		Long:  "Verify reads all of a backup and checks it against its manifest. It needs no cluster.\n\n" + placeHelp,
 		Args:  cobra.ExactArgs(1),
 	}
-	c.onBackup(cmd, &o, "Verified", func(ctx context.Context, store backup.Store) (*backup.Manifest, error) {
+	onBackup(term, cmd, &o, "Verified", func(ctx context.Context, store backup.Store) (*backup.Manifest, error) {
 		return backup.Verify(ctx, store, o)
 	})
 	return cmd
 }
 
-func (c *cli) restoreCommand() *cobra.Command {
+func restoreCommand(conn *connection, term *terminal) *cobra.Command {
 	var o backup.Options
 	var target backup.Target
 	var wait time.Duration
@@ -101,23 +102,23 @@ The new one holds its calls to services until "keelhaul calls release".
 	cut.addAt(flags)
 	cut.addScratch(flags)
 	_ = cmd.MarkFlagRequired("nodes")
-	c.onBackup(cmd, &o, "Restored", func(ctx context.Context, store backup.Store) (m *backup.Manifest, err error) {
+	onBackup(term, cmd, &o, "Restored", func(ctx context.Context, store backup.Store) (m *backup.Manifest, err error) {
 		if target.Shape.Nodes < 1 {
 			return nil, usagef("--nodes must be at least 1")
 		}
-		target.Cluster = &backup.Cluster{URLs: c.urls, HTTP: c.http}
+		target.Cluster = &backup.Cluster{URLs: conn.urls, HTTP: conn.http}
 		target.Found = func(ctx context.Context, request api.Init) error {
 			ctx, cancel := context.WithTimeout(ctx, wait)
 			defer cancel()
-			return c.foundUnlessRestoring(ctx, request)
+			return foundUnlessRestoring(ctx, conn, term.log, request)
 		}
 		if cut.at.IsZero() {
 			m, err = backup.Restore(ctx, store, target, o)
 		} else {
-			m, err = c.restoreCut(ctx, store, cut, target, o)
+			m, err = restoreCut(ctx, term.log, store, cut, target, o)
 		}
 		if err == nil && !target.ReleaseCalls {
-			fmt.Fprintln(c.log, heldNotice)
+			fmt.Fprintln(term.log, heldNotice)
 		}
 		return m, err
 	})
@@ -126,16 +127,16 @@ The new one holds its calls to services until "keelhaul calls release".
 
 // foundUnlessRestoring needs the first --url node only if the cluster is yet to be founded. Any node can say that an
 // earlier run has done that, and [backup.Restore] then checks that it was for the same backup.
-func (c *cli) foundUnlessRestoring(ctx context.Context, request api.Init) error {
-	if cluster, err := c.view(ctx); err == nil && cluster.Restoring {
+func foundUnlessRestoring(ctx context.Context, conn *connection, log io.Writer, request api.Init) error {
+	if cluster, err := conn.view(ctx); err == nil && cluster.Restoring {
 		return nil
 	}
-	_, err := c.found(ctx, request)
+	_, err := found(ctx, conn, log, request)
 	return err
 }
 
 // onBackup makes cmd do work on the backup that its argument names.
-func (c *cli) onBackup(cmd *cobra.Command, o *backup.Options, did string, work func(context.Context, backup.Store) (*backup.Manifest, error)) {
+func onBackup(term *terminal, cmd *cobra.Command, o *backup.Options, did string, work func(context.Context, backup.Store) (*backup.Manifest, error)) {
 	cmd.Flags().IntVar(&o.Parallel, "parallel", backup.DefaultParallel, "how many files to work on at once")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		store, err := backup.OpenStore(args[0])
@@ -145,18 +146,18 @@ func (c *cli) onBackup(cmd *cobra.Command, o *backup.Options, did string, work f
 		if o.Parallel < 1 {
 			return usagef("--parallel must be at least 1")
 		}
-		o.Progress = c.showProgress()
+		o.Progress = showProgress(term.log)
 		began := time.Now()
 		m, err := work(cmd.Context(), store)
 		if err != nil {
 			return explainArchive(cmd.Context(), store, err)
 		}
-		return c.printBackup(did, m, began)
+		return printBackup(term, did, m, began)
 	}
 }
 
 // showProgress writes a line a second, and one as each step ends.
-func (c *cli) showProgress() func(backup.Progress) {
+func showProgress(log io.Writer) func(backup.Progress) {
 	said := time.Now()
 	return func(p backup.Progress) {
 		if p.Done < p.Total && time.Since(said) < time.Second {
@@ -167,6 +168,6 @@ func (c *cli) showProgress() func(backup.Progress) {
 		if p.Bytes > 0 {
 			line += ", " + humanize.IBytes(uint64(p.Bytes))
 		}
-		fmt.Fprintln(c.log, line)
+		fmt.Fprintln(log, line)
 	}
 }

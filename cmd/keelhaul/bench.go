@@ -17,7 +17,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/ops/bench"
 )
 
-func (c *cli) benchCommand() *cobra.Command {
+func benchCommand(conn *connection, term *terminal) *cobra.Command {
 	config := bench.Config{Workload: bench.Default()}
 	var part, start, out, ledger string
 	var mix map[string]int
@@ -34,7 +34,7 @@ the cluster answers. It checks each answer and then each actor's totals, and exi
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			err := errors.Join(parsePart(part, &config), parseStart(start, &config), parseMix(mix, &config))
 			if err == nil {
-				config.URLs, config.Credentials, config.Progress = c.urls, c.credentials, c.log
+				config.URLs, config.Credentials, config.Progress = conn.urls, conn.credentials, term.log
 				err = config.Complete()
 			}
 			if err != nil {
@@ -52,7 +52,7 @@ the cluster answers. It checks each answer and then each actor's totals, and exi
 			if err != nil {
 				return err
 			}
-			return errors.Join(records.record(result.Summary()), c.report(result, out))
+			return errors.Join(records.record(result.Summary()), report(term, result, out))
 		},
 	}
 	flags := cmd.Flags()
@@ -89,11 +89,11 @@ the cluster answers. It checks each answer and then each actor's totals, and exi
 	flags.StringVar(&out, "out", "", "also write the full result, as JSON, to this file")
 	flags.StringVar(&ledger, "ledger", "", "write all that was acknowledged to this file, for 'bench check'")
 	records = newRecorder(cmd)
-	cmd.AddCommand(c.benchPreloadCommand(), c.benchMergeCommand(), c.benchCheckCommand(), c.benchLocalCommand())
+	cmd.AddCommand(benchPreloadCommand(conn, term.log), benchMergeCommand(term), benchCheckCommand(conn, term), benchLocalCommand(conn, term))
 	return cmd
 }
 
-func (c *cli) benchPreloadCommand() *cobra.Command {
+func benchPreloadCommand(conn *connection, log io.Writer) *cobra.Command {
 	config := bench.Config{Workload: bench.Default()}
 	var part string
 	cmd := &cobra.Command{
@@ -105,7 +105,7 @@ func (c *cli) benchPreloadCommand() *cobra.Command {
 			if err := parsePart(part, &config); err != nil {
 				return usageError{err}
 			}
-			config.URLs, config.Credentials, config.Progress = c.urls, c.credentials, c.log
+			config.URLs, config.Credentials, config.Progress = conn.urls, conn.credentials, log
 			return bench.Preload(cmd.Context(), config)
 		},
 	}
@@ -116,7 +116,7 @@ func (c *cli) benchPreloadCommand() *cobra.Command {
 	return cmd
 }
 
-func (c *cli) benchMergeCommand() *cobra.Command {
+func benchMergeCommand(term *terminal) *cobra.Command {
 	var out string
 	var healed int64
 	var lost, back int
@@ -143,12 +143,12 @@ func (c *cli) benchMergeCommand() *cobra.Command {
 			}
 			if healed != 0 {
 				after := result.RecoveryFrom(time.Unix(healed, 0))
-				fmt.Fprintf(c.log, "After the heal: backlog_s=%.0f charged_s=%.0f slow_s=%.0f\n", after.Backlog.Seconds(), after.Charged.Seconds(), after.Slow.Seconds())
+				fmt.Fprintf(term.log, "After the heal: backlog_s=%.0f charged_s=%.0f slow_s=%.0f\n", after.Backlog.Seconds(), after.Charged.Seconds(), after.Slow.Seconds())
 			}
 			if cmd.Flags().Changed("lost") {
-				err = c.reportOutage(result, lost, back)
+				err = reportOutage(term.log, result, lost, back)
 			}
-			return errors.Join(err, records.record(result.Summary()), c.report(result, out))
+			return errors.Join(err, records.record(result.Summary()), report(term, result, out))
 		},
 	}
 	cmd.Flags().IntVar(&lost, "lost", 0, "judge the loss of a zone at this second of the measured time")
@@ -162,7 +162,7 @@ func (c *cli) benchMergeCommand() *cobra.Command {
 
 // benchLocalCommand is the yardstick behind 'make bench'. Versions are compared
 // by it, so its standard phases and the keys of its last line must stay as they are.
-func (c *cli) benchLocalCommand() *cobra.Command {
+func benchLocalCommand(conn *connection, term *terminal) *cobra.Command {
 	var program, data, formName string
 	var secure bool
 	var records *recorder
@@ -189,23 +189,23 @@ Each other --form is harsher in one way: see bench/README.md.`,
 				}
 				err = errors.Join(err, cluster.Close())
 			}()
-			c.urls = cluster.URLs
-			c.use(cluster.Credentials)
+			conn.urls = cluster.URLs
+			conn.use(cluster.Credentials)
 			founding, cancel := context.WithTimeout(ctx, time.Minute)
 			defer cancel()
-			if _, err := c.found(founding, api.Init{Nodes: nodes, RetentionMs: form.Retention.Milliseconds()}); err != nil {
+			if _, err := found(founding, conn, term.log, api.Init{Nodes: nodes, RetentionMs: form.Retention.Milliseconds()}); err != nil {
 				return err
 			}
 
 			var results [2]*bench.Result
 			for i, workload := range []bench.Workload{form.Open, form.Saturated} {
-				fmt.Fprintf(c.log, "\n%s\n", describe(workload))
-				results[i], err = bench.RunAlone(ctx, bench.Config{Workload: workload, URLs: cluster.URLs, Credentials: cluster.Credentials, Progress: c.log})
+				fmt.Fprintf(term.log, "\n%s\n", describe(workload))
+				results[i], err = bench.RunAlone(ctx, bench.Config{Workload: workload, URLs: cluster.URLs, Credentials: cluster.Credentials, Progress: term.log})
 				if err != nil {
 					return err
 				}
 			}
-			err = c.print(map[string]*bench.Result{"open": results[0], "saturated": results[1]}, func(w io.Writer) {
+			err = term.print(map[string]*bench.Result{"open": results[0], "saturated": results[1]}, func(w io.Writer) {
 				writeResult(w, results[0])
 				writeResult(w, results[1])
 				fmt.Fprintln(w, results[0].Figures("open_"), results[1].Figures("sat_"))
@@ -264,8 +264,8 @@ func parseMix(weights map[string]int, config *bench.Config) error {
 
 // report prints a result, with its figures on the last line, and saves it to a
 // file if one is named.
-func (c *cli) report(result *bench.Result, file string) error {
-	err := c.print(result, func(w io.Writer) {
+func report(term *terminal, result *bench.Result, file string) error {
+	err := term.print(result, func(w io.Writer) {
 		writeResult(w, result)
 		fmt.Fprintln(w, result.Figures(""))
 	})

@@ -12,7 +12,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/ops/bench"
 )
 
-func (c *cli) benchCheckCommand() *cobra.Command {
+func benchCheckCommand(conn *connection, term *terminal) *cobra.Command {
 	return &cobra.Command{
 		Use:   "check FILE",
 		Short: "Check that the cluster still has all that a run wrote to its --ledger",
@@ -23,12 +23,12 @@ func (c *cli) benchCheckCommand() *cobra.Command {
 				return err
 			}
 			defer file.Close()
-			config := bench.Config{Workload: bench.Default(), URLs: c.urls, Credentials: c.credentials, Progress: c.log}
+			config := bench.Config{Workload: bench.Default(), URLs: conn.urls, Credentials: conn.credentials, Progress: term.log}
 			result, err := bench.Recheck(cmd.Context(), config, bufio.NewReader(file))
 			if err != nil {
 				return err
 			}
-			err = c.print(map[string]int64{"actors_checked": result.ActorsChecked, "wrong": result.Wrong}, func(w io.Writer) {
+			err = term.print(map[string]int64{"actors_checked": result.ActorsChecked, "wrong": result.Wrong}, func(w io.Writer) {
 				fmt.Fprintf(w, "actors_checked=%d wrong=%d\n", result.ActorsChecked, result.Wrong)
 			})
 			return errors.Join(err, verdict(result))
@@ -36,12 +36,12 @@ func (c *cli) benchCheckCommand() *cobra.Command {
 	}
 }
 
-func (c *cli) reportOutage(result *bench.Result, lost, back int) error {
+func reportOutage(log io.Writer, result *bench.Result, lost, back int) error {
 	outage, err := result.Outage(lost, back)
 	if err != nil {
 		return usageError{err}
 	}
-	fmt.Fprintln(c.log, outage)
+	fmt.Fprintln(log, outage)
 	if !outage.Met() {
 		return errors.New("the run missed the targets for the loss of a zone")
 	}

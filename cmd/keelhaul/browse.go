@@ -15,7 +15,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
 
-func (c *cli) listCommand() *cobra.Command {
+func listCommand(conn *connection, term *terminal) *cobra.Command {
 	var after, prefix string
 	var limit int
 	cmd := &cobra.Command{
@@ -29,16 +29,16 @@ func (c *cli) listCommand() *cobra.Command {
 			}
 			list := api.ActorList{Actors: []api.ListedActor{}, Next: after}
 			for more := true; more; more = list.Next != "" && len(list.Actors) < limit {
-				page, err := c.listPage(cmd.Context(), args[0], prefix, list.Next, limit-len(list.Actors))
+				page, err := listPage(cmd.Context(), conn, args[0], prefix, list.Next, limit-len(list.Actors))
 				if err != nil {
 					return err
 				}
 				list.Actors, list.Next = append(list.Actors, page.Actors...), page.Next
 			}
 			if list.Next != "" {
-				defer fmt.Fprintf(c.log, "There may be more: go on with --after=%s\n", list.Next)
+				defer fmt.Fprintf(term.log, "There may be more: go on with --after=%s\n", list.Next)
 			}
-			return c.print(list, func(w io.Writer) {
+			return term.print(list, func(w io.Writer) {
 				row(w, "KEY", "POSITION")
 				for _, a := range list.Actors {
 					row(w, printable(a.Key), a.Position)
@@ -52,7 +52,7 @@ func (c *cli) listCommand() *cobra.Command {
 	return cmd
 }
 
-func (c *cli) watchCommand() *cobra.Command {
+func watchCommand(conn *connection, term *terminal) *cobra.Command {
 	var from, lastToken uint64
 	cmd := &cobra.Command{
 		Use:     "watch TYPE/KEY",
@@ -69,7 +69,7 @@ func (c *cli) watchCommand() *cobra.Command {
 				}
 				for turn, err := range turns {
 					if err == nil {
-						err = c.writeTurn(turn)
+						err = writeTurn(term, turn)
 					}
 					if err != nil && ctx.Err() == nil {
 						return err
@@ -78,7 +78,7 @@ func (c *cli) watchCommand() *cobra.Command {
 				return nil
 			}
 			if from > 0 {
-				return c.withActor(ctx, args[0], show)
+				return conn.withActor(ctx, args[0], show)
 			} else if lastToken > 0 {
 				return usagef("--last-token needs --from")
 			}
@@ -87,8 +87,8 @@ func (c *cli) watchCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if err = c.withClient(ctx, of, show); transient(err) {
-				return cmp.Or(c.wrongAddress(ctx), err)
+			if err = conn.withClient(ctx, of, show); transient(err) {
+				return cmp.Or(wrongAddress(ctx, conn), err)
 			}
 			return err
 		},
@@ -99,20 +99,20 @@ func (c *cli) watchCommand() *cobra.Command {
 }
 
 // wrongAddress makes a brief health check, and returns its error if waiting cannot cure that.
-func (c *cli) wrongAddress(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, min(c.timeout, 5*time.Second))
+func wrongAddress(ctx context.Context, conn *connection) error {
+	ctx, cancel := context.WithTimeout(ctx, min(conn.timeout, 5*time.Second))
 	defer cancel()
-	if err := c.read(ctx, "/healthz", nil, 0); !transient(err) {
+	if err := conn.read(ctx, "/healthz", nil, 0); !transient(err) {
 		return err
 	}
 	return nil
 }
 
-func (c *cli) writeTurn(turn api.Turn) error {
-	if c.json {
-		return json.NewEncoder(c.out).Encode(turn)
+func writeTurn(term *terminal, turn api.Turn) error {
+	if term.json {
+		return json.NewEncoder(term.out).Encode(turn)
 	}
 	when := time.UnixMilli(turn.TimeMs).UTC().Format("15:04:05.000")
-	_, err := fmt.Fprintf(c.out, "%d  %s  %s  %s  %s  %s\n", turn.Position, when, turn.Node, turn.Message, turn.Outcome, clip(string(turn.Body)))
+	_, err := fmt.Fprintf(term.out, "%d  %s  %s  %s  %s  %s\n", turn.Position, when, turn.Node, turn.Message, turn.Outcome, clip(string(turn.Body)))
 	return err
 }

@@ -21,7 +21,8 @@ import (
 
 // bulkJob is what import, export and send-all share.
 type bulkJob struct {
-	*cli
+	conn     *connection
+	term     *terminal
 	rate     float64
 	dryRun   bool
 	anyOrder bool
@@ -29,9 +30,9 @@ type bulkJob struct {
 	meter    *bulk.Meter
 }
 
-func (c *cli) newBulkJob(cmd *cobra.Command, unit string) *bulkJob {
-	j := &bulkJob{cli: c, meter: &bulk.Meter{Log: c.log, Escape: escapeControls}}
-	if file, ok := c.log.(*os.File); ok {
+func newBulkJob(conn *connection, term *terminal, cmd *cobra.Command, unit string) *bulkJob {
+	j := &bulkJob{conn: conn, term: term, meter: &bulk.Meter{Log: term.log, Escape: escapeControls}}
+	if file, ok := term.log.(*os.File); ok {
 		info, err := file.Stat()
 		j.meter.Terminal = err == nil && info.Mode()&os.ModeCharDevice != 0
 	}
@@ -45,8 +46,8 @@ func (c *cli) newBulkJob(cmd *cobra.Command, unit string) *bulkJob {
 	return j
 }
 
-func (c *cli) newSendingJob(cmd *cobra.Command) *bulkJob {
-	j := c.newBulkJob(cmd, "messages")
+func newSendingJob(conn *connection, term *terminal, cmd *cobra.Command) *bulkJob {
+	j := newBulkJob(conn, term, cmd, "messages")
 	cmd.Flags().BoolVar(&j.dryRun, "dry-run", false, "print the messages as JSON Lines, and send none")
 	return j
 }
@@ -56,14 +57,14 @@ func (j *bulkJob) send(ctx context.Context, items bulk.Items) error {
 	if j.dryRun {
 		return j.show(ctx, items)
 	}
-	config := j.clientConfig()
+	config := j.conn.clientConfig()
 	config.IfState = j.ifState
 	cluster, err := client.New(config)
 	if err != nil {
 		return err
 	}
 	began, stop := time.Now(), j.meter.Start()
-	err = (&bulk.Sender{Client: cluster, Limiter: bulk.Limiter(j.rate), Meter: j.meter, AnyOrder: j.anyOrder, IfState: j.ifState, Patience: j.timeout}).Run(ctx, items)
+	err = (&bulk.Sender{Client: cluster, Limiter: bulk.Limiter(j.rate), Meter: j.meter, AnyOrder: j.anyOrder, IfState: j.ifState, Patience: j.conn.timeout}).Run(ctx, items)
 	counts := stop()
 	if err = errors.Join(err, failuresIn(counts)); err != nil {
 		if counts == (bulk.Counts{}) && !transient(err) {
@@ -71,7 +72,7 @@ func (j *bulkJob) send(ctx context.Context, items bulk.Items) error {
 		}
 		err = fmt.Errorf("%w\nIt is safe to run the command again, with the same ids: nothing counts twice", err)
 	}
-	return errors.Join(err, j.print(counts, func(w io.Writer) {
+	return errors.Join(err, j.term.print(counts, func(w io.Writer) {
 		fmt.Fprintf(w, "%s applied, %s applied before, %s failed, in %v.\n",
 			humanize.Comma(counts.Done), humanize.Comma(counts.Duplicates), humanize.Comma(counts.Failed), time.Since(began).Round(10*time.Millisecond))
 		if counts.Gone > 0 {
@@ -81,7 +82,7 @@ func (j *bulkJob) send(ctx context.Context, items bulk.Items) error {
 }
 
 func (j *bulkJob) show(ctx context.Context, items bulk.Items) (err error) {
-	out, stop := bufio.NewWriter(j.out), j.meter.Start()
+	out, stop := bufio.NewWriter(j.term.out), j.meter.Start()
 	defer func() { err = errors.Join(err, out.Flush(), failuresIn(stop())) }()
 	lines := jsontext.NewEncoder(out, jsontext.AllowInvalidUTF8(true), jsontext.PreserveRawStrings(true)) // half an emoji is for the node to judge
 	for item, err := range items {

@@ -31,7 +31,7 @@ func runUntil(t *testing.T, line, input string, interrupt func() bool) (code int
 	var stdout, stderr bytes.Buffer
 	ended := make(chan int, 1)
 	go func() {
-		ended <- (&cli{in: strings.NewReader(input), out: &stdout, log: &stderr}).run(ctx, strings.Fields(line))
+		ended <- run(ctx, new(connection), &terminal{in: strings.NewReader(input), out: &stdout, log: &stderr}, strings.Fields(line))
 	}()
 	for len(ended) == 0 && (interrupt == nil || !interrupt()) {
 		time.Sleep(10 * time.Millisecond)

@@ -17,8 +17,8 @@ import (
 const heldNotice = "Calls to services are held. Have the lost messages sent again, compare `keelhaul calls list` with each service's books, " +
 	"and then run `keelhaul calls release --keys FILE`, with the keys that the services have had since."
 
-func (c *cli) callsCommand() *cobra.Command {
-	cmd := c.callsList()
+func callsCommand(conn *connection, term *terminal) *cobra.Command {
+	cmd := callsList(conn, term)
 	cmd.Use, cmd.Short = "calls", "List, end, hold and release the calls that actors make to services"
 	cmd.Long = `A call is pending from its turn until its service answers. With no command, the
 pending calls are listed.
@@ -27,11 +27,11 @@ After a restore or a recovery no call leaves, since the services may remember
 calls whose turns were lost. Have the lost messages sent again, compare the list
 with each service's books, answer or skip the repeats, check the keys that the
 services have had against the cluster's, and then release the rest.`
-	cmd.AddCommand(c.callsList(), c.callsAnswer(), c.callsSkip(), c.callsCheck(), callsHold(c), c.callsRelease(), c.callsRetry(), c.callsSettle())
+	cmd.AddCommand(callsList(conn, term), callsAnswer(conn, term), callsSkip(conn, term), callsCheck(conn, term), callsHold(conn, term), callsRelease(conn, term), callsRetry(conn, term), callsSettle(conn, term))
 	return cmd
 }
 
-func (c *cli) callsList() *cobra.Command {
+func callsList(conn *connection, term *terminal) *cobra.Command {
 	var (
 		failing bool
 		limit   int
@@ -44,15 +44,15 @@ func (c *cli) callsList() *cobra.Command {
 			if limit < 0 {
 				return usagef("--limit cannot be negative")
 			}
-			list, more, err := c.listCalls(cmd.Context(), failing, limit)
+			list, more, err := listCalls(cmd.Context(), conn, failing, limit)
 			if err != nil {
 				return err
 			}
-			if err := c.print(list, func(w io.Writer) { writeCalls(w, list, failing) }); err != nil {
+			if err := term.print(list, func(w io.Writer) { writeCalls(w, list, failing) }); err != nil {
 				return err
 			}
 			if more {
-				fmt.Fprintln(c.log, "There may be more; raise --limit to see them.")
+				fmt.Fprintln(term.log, "There may be more; raise --limit to see them.")
 			}
 			return incomplete(list)
 		},
@@ -70,12 +70,12 @@ func incomplete(list api.CallList) error {
 }
 
 // listCalls has each call once. A limit of 0 is none.
-func (c *cli) listCalls(ctx context.Context, failing bool, limit int) (all api.CallList, more bool, err error) {
+func listCalls(ctx context.Context, conn *connection, failing bool, limit int) (all api.CallList, more bool, err error) {
 	all.Calls = []api.Call{}
 	seen := map[[2]string]bool{}
 	for first, after := true, ""; first || after != ""; first = false {
 		var page api.CallList
-		if err := c.get(ctx, fmt.Sprintf("/v1/calls?failing=%t&after=%s", failing, url.QueryEscape(after)), &page); err != nil {
+		if err := conn.get(ctx, fmt.Sprintf("/v1/calls?failing=%t&after=%s", failing, url.QueryEscape(after)), &page); err != nil {
 			return all, false, err
 		} else if !first && page.Hold != all.Hold {
 			return all, false, api.Errorf(api.CodeUnavailable, "calls were held or released while they were being listed; list them again")
@@ -143,7 +143,7 @@ func stateOfCall(call api.Call) string {
 
 const underWayHelp = "No further attempt is made. If one is under way, and the service answers it, that answer counts instead."
 
-func (c *cli) callsAnswer() *cobra.Command {
+func callsAnswer(conn *connection, term *terminal) *cobra.Command {
 	var reply, refusal string
 	cmd := &cobra.Command{
 		Use:     "answer TYPE/KEY ID (--reply JSON | --refuse REASON)",
@@ -155,7 +155,7 @@ func (c *cli) callsAnswer() *cobra.Command {
 			if refusal == "" && !json.Valid([]byte(reply)) {
 				return usagef("give --reply as JSON, or a reason to --refuse")
 			}
-			return c.endCall(cmd.Context(), "answer", api.EndCall{Actor: args[0], ID: args[1], Reply: json.RawMessage(reply), Refusal: refusal})
+			return endCall(cmd.Context(), conn, term, "answer", api.EndCall{Actor: args[0], ID: args[1], Reply: json.RawMessage(reply), Refusal: refusal})
 		},
 	}
 	cmd.Flags().StringVar(&reply, "reply", "", "the service's reply, as `JSON`")
@@ -164,7 +164,7 @@ func (c *cli) callsAnswer() *cobra.Command {
 	return cmd
 }
 
-func (c *cli) callsSkip() *cobra.Command {
+func callsSkip(conn *connection, term *terminal) *cobra.Command {
 	return &cobra.Command{
 		Use:     "skip TYPE/KEY ID",
 		Aliases: []string{"cancel"},
@@ -172,16 +172,16 @@ func (c *cli) callsSkip() *cobra.Command {
 		Long:    "The call's sequel is told that an operator has skipped it, and whether the service may have acted.\n" + underWayHelp,
 		Args:    cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			return c.endCall(cmd.Context(), "skip", api.EndCall{Actor: args[0], ID: args[1]})
+			return endCall(cmd.Context(), conn, term, "skip", api.EndCall{Actor: args[0], ID: args[1]})
 		},
 	}
 }
 
-func (c *cli) endCall(ctx context.Context, verb string, order api.EndCall) error {
-	if err := c.call(ctx, http.MethodPost, "/v1/calls/"+verb, order, nil); err != nil {
+func endCall(ctx context.Context, conn *connection, term *terminal, verb string, order api.EndCall) error {
+	if err := conn.call(ctx, http.MethodPost, "/v1/calls/"+verb, order, nil); err != nil {
 		return err
 	}
-	return c.print(order, func(w io.Writer) {
+	return term.print(order, func(w io.Writer) {
 		fmt.Fprintf(w, "No further attempt is made. The history of %s will show how the call has ended.\n", printable(order.Actor))
 	})
 }

@@ -22,7 +22,7 @@ const unknownKeysAdvice = `If this cluster gave those keys, it has lost the turn
 made them again. Look each up in the service's books. Have its message sent again, or undo it
 there. But a later step of a workflow may still make a call again, once calls are released.`
 
-func (c *cli) callsCheck() *cobra.Command {
+func callsCheck(conn *connection, term *terminal) *cobra.Command {
 	return &cobra.Command{
 		Use:   "check FILE...",
 		Short: "List the keys that services have had, and that the cluster no longer knows",
@@ -38,10 +38,10 @@ pending or ended, and exits 1 if there are any. It changes nothing.`,
 		Example: "  keelhaul calls check payments.txt carrier.txt",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, files []string) error {
-			check, err := c.checkKeys(cmd.Context(), files)
+			check, err := checkKeys(cmd.Context(), conn, term.log, files)
 			if err != nil {
 				return err
-			} else if err := c.print(check, check.write); err != nil {
+			} else if err := term.print(check, check.write); err != nil {
 				return err
 			}
 			return check.failure()
@@ -50,17 +50,17 @@ pending or ended, and exits 1 if there are any. It changes nothing.`,
 }
 
 // checkKeys strikes the cluster's keys off the operator's, so it holds only the latter in memory.
-func (c *cli) checkKeys(ctx context.Context, files []string) (keyCheck, error) {
+func checkKeys(ctx context.Context, conn *connection, log io.Writer, files []string) (keyCheck, error) {
 	list, err := readKeyList(files)
 	if err != nil {
 		return keyCheck{}, err
 	}
 	for _, note := range list.notes {
-		fmt.Fprintln(c.log, note)
+		fmt.Fprintln(log, note)
 	}
 	for after, more := "", true; more && len(list.wanted) > 0; more = after != "" {
 		var page api.CallKeys
-		err := c.get(ctx, "/v1/calls/keys?after="+url.QueryEscape(after), &page)
+		err := conn.get(ctx, "/v1/calls/keys?after="+url.QueryEscape(after), &page)
 		if api.HasCode(err, api.CodeNotFound) { // a node of an earlier release
 			return keyCheck{}, api.ErrNoCallKeysYet
 		} else if err != nil {

@@ -14,7 +14,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/api"
 )
 
-func callsHold(c *cli) *cobra.Command {
+func callsHold(conn *connection, term *terminal) *cobra.Command {
 	var hold api.ServiceHold
 	cmd := &cobra.Command{
 		Use:   "hold --service NAME",
@@ -29,13 +29,13 @@ End the wrong calls with "calls skip", and then run "calls release --service NAM
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			var held api.HeldService
-			err := c.insist(cmd.Context(), func(time.Time) error {
-				return c.call(cmd.Context(), http.MethodPost, "/v1/calls/hold", hold, &held)
+			err := conn.insist(cmd.Context(), func(time.Time) error {
+				return conn.call(cmd.Context(), http.MethodPost, "/v1/calls/hold", hold, &held)
 			})
 			if err != nil {
 				return err
 			}
-			return c.print(held, func(w io.Writer) {
+			return term.print(held, func(w io.Writer) {
 				writeServiceHold(w, held.ServiceHold)
 				if len(held.Unreached) > 0 {
 					fmt.Fprintf(w, "Not reached: %s. They begin no attempt either.\n",
@@ -56,9 +56,9 @@ func writeServiceHold(w io.Writer, hold api.ServiceHold) {
 }
 
 // releaseService ends the hold that is in force as it begins, and never a later one.
-func releaseService(ctx context.Context, c *cli, service string) error {
+func releaseService(ctx context.Context, conn *connection, term *terminal, service string) error {
 	var page api.CallList
-	if err := c.get(ctx, "/v1/calls?failing=true", &page); err != nil { // only a node that works answers this
+	if err := conn.get(ctx, "/v1/calls?failing=true", &page); err != nil { // only a node that works answers this
 		return err
 	}
 	i := slices.IndexFunc(page.HeldServices, func(h api.ServiceHold) bool { return h.Service == service })
@@ -66,12 +66,12 @@ func releaseService(ctx context.Context, c *cli, service string) error {
 		return fmt.Errorf("calls to %q are not held, but those to %s are", service, page.HeldServices[0].Service)
 	} else if i >= 0 {
 		order := api.ReleaseCalls{Service: service, SinceMs: page.HeldServices[i].SinceMs}
-		release := func(time.Time) error { return c.call(ctx, http.MethodPost, "/v1/calls/release", order, nil) }
-		if err := c.insist(ctx, release); err != nil {
+		release := func(time.Time) error { return conn.call(ctx, http.MethodPost, "/v1/calls/release", order, nil) }
+		if err := conn.insist(ctx, release); err != nil {
 			return err
 		}
 	}
-	return c.print(map[string]any{"service": service, "released": i >= 0, "held": page.Held}, func(w io.Writer) {
+	return term.print(map[string]any{"service": service, "released": i >= 0, "held": page.Held}, func(w io.Writer) {
 		if i < 0 {
 			fmt.Fprintln(w, "No service was held.")
 		} else {

@@ -16,7 +16,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/wake"
 )
 
-func (c *cli) callsRelease() *cobra.Command {
+func callsRelease(conn *connection, term *terminal) *cobra.Command {
 	var (
 		yes           bool
 		hold, service string
@@ -47,29 +47,29 @@ With --service it ends the hold that "calls hold" has put on that service, and n
 			}
 			ctx := cmd.Context()
 			if service != "" {
-				return releaseService(ctx, c, service)
+				return releaseService(ctx, conn, term, service)
 			}
-			seen, err := c.currentHold(ctx) // first, so that nothing is checked under an earlier one
+			seen, err := currentHold(ctx, conn) // first, so that nothing is checked under an earlier one
 			settled := false
 			if err == nil && seen != "" {
-				settled, err = c.agreeToRelease(ctx, files, yes)
+				settled, err = agreeToRelease(ctx, conn, term, files, yes)
 			}
 			if settled { // nothing shows that the keys go back to an earlier loss
-				cluster, err := c.view(ctx)
+				cluster, err := conn.view(ctx)
 				settled = err == nil && !cluster.EarlierLosses
 			}
 			hold = cmp.Or(hold, seen)
 			if err == nil && hold != "" {
-				err = c.releaseCalls(ctx, api.ReleaseCalls{Hold: hold, Settled: settled})
+				err = releaseCalls(ctx, conn, term.log, api.ReleaseCalls{Hold: hold, Settled: settled})
 			}
 			if err != nil {
 				return err
 			}
 			if seen != "" && !settled {
-				c.warnOfLateCalls(ctx)
+				warnOfLateCalls(ctx, conn, term.log)
 			}
 			released := map[string]any{"held": false, "released": hold}
-			return c.print(released, func(w io.Writer) { fmt.Fprintln(w, "Calls are not held any more.") })
+			return term.print(released, func(w io.Writer) { fmt.Fprintln(w, "Calls are not held any more.") })
 		},
 	}
 	cmd.Flags().StringArrayVar(&files, "keys", nil, "a `file` of the keys that a service has had since the backup; may be repeated")
@@ -82,47 +82,47 @@ With --service it ends the hold that "calls hold" has put on that service, and n
 }
 
 // warnOfLateCalls says whether anything guards against a lost call that is made again after an unsettled release.
-func (c *cli) warnOfLateCalls(ctx context.Context) {
+func warnOfLateCalls(ctx context.Context, conn *connection, log io.Writer) {
 	const risk = "Work from before this release may yet repeat a lost call"
-	switch cluster, err := c.view(ctx); {
+	switch cluster, err := conn.view(ctx); {
 	case err != nil:
-		fmt.Fprintln(c.log, risk+". See in `keelhaul status` whether such calls are parked.")
+		fmt.Fprintln(log, risk+". See in `keelhaul status` whether such calls are parked.")
 	case cluster.Version < api.UnsettledVersion:
-		fmt.Fprintf(c.log, "%s, under another key. This cluster has version %d: upgraded nodes park every unnamed call "+
+		fmt.Fprintf(log, "%s, under another key. This cluster has version %d: upgraded nodes park every unnamed call "+
 			"of mail or a timer, and the others none. Finish the upgrade, and run `keelhaul calls settle`.\n",
 			risk, cluster.Version)
 	case cluster.EarlierLosses:
-		fmt.Fprintln(c.log, risk+", also of an earlier restore or recovery, "+
+		fmt.Fprintln(log, risk+", also of an earlier restore or recovery, "+
 			"so its unnamed calls are parked until `keelhaul calls settle --all-losses`.")
 	default:
-		fmt.Fprintln(c.log, risk+", so its unnamed calls are parked until `keelhaul calls settle`.")
+		fmt.Fprintln(log, risk+", so its unnamed calls are parked until `keelhaul calls settle`.")
 	}
 }
 
 // agreeToRelease fails unless the operator has seen what the services' keys show, or has chosen not to.
 // It reports whether the cluster knows them all, so that no lost call is left to repeat.
-func (c *cli) agreeToRelease(ctx context.Context, files []string, yes bool) (settled bool, _ error) {
+func agreeToRelease(ctx context.Context, conn *connection, term *terminal, files []string, yes bool) (settled bool, _ error) {
 	if len(files) == 0 && yes {
 		return false, nil
 	} else if len(files) == 0 {
 		return false, usagef("calls are still held: give the keys that each service has had since the backup, with --keys FILE " +
 			"(see `keelhaul calls check --help`), or --yes to release without them")
 	}
-	check, err := c.checkKeys(ctx, files)
+	check, err := checkKeys(ctx, conn, term.log, files)
 	if err != nil {
 		return false, err
 	}
-	check.write(c.log)
+	check.write(term.log)
 	if !yes {
-		return len(check.Unknown) == 0, c.askToRelease(ctx, len(check.Unknown))
+		return len(check.Unknown) == 0, askToRelease(ctx, conn, term, len(check.Unknown))
 	} else if err := check.failure(); err != nil {
 		return false, fmt.Errorf("%w; calls are still held", err)
 	}
 	return true, nil
 }
 
-func (c *cli) askToRelease(ctx context.Context, unknownKeys int) error {
-	list, _, err := c.listCalls(ctx, false, 0)
+func askToRelease(ctx context.Context, conn *connection, term *terminal, unknownKeys int) error {
+	list, _, err := listCalls(ctx, conn, false, 0)
 	if err := cmp.Or(err, incomplete(list)); err != nil {
 		return err
 	}
@@ -135,42 +135,42 @@ func (c *cli) askToRelease(ctx context.Context, unknownKeys int) error {
 		}
 	}
 	if late > 0 {
-		fmt.Fprintf(c.log, "%s expired before the hold, and would end unanswered. "+
+		fmt.Fprintf(term.log, "%s expired before the hold, and would end unanswered. "+
 			"First `keelhaul calls answer` those that the service has carried out.\n", count(late, "call"))
 	}
-	fmt.Fprintf(c.log, "%s would leave, of which %d may repeat a call under another key.\n", count(len(list.Calls)-late, "call"), unnamed)
+	fmt.Fprintf(term.log, "%s would leave, of which %d may repeat a call under another key.\n", count(len(list.Calls)-late, "call"), unnamed)
 	if unnamed > 0 {
-		fmt.Fprintln(c.log, "Those of them that mail or a timer made under the hold are parked instead: see `keelhaul calls retry --help`.")
+		fmt.Fprintln(term.log, "Those of them that mail or a timer made under the hold are parked instead: see `keelhaul calls retry --help`.")
 	}
 	if unknownKeys > 0 {
-		fmt.Fprintf(c.log, "%s would stay unknown, and no other command will remind you.\n", count(unknownKeys, "key"))
+		fmt.Fprintf(term.log, "%s would stay unknown, and no other command will remind you.\n", count(unknownKeys, "key"))
 	}
-	fmt.Fprint(c.log, "To go ahead, type yes: ")
-	if !strings.EqualFold(c.readLine(ctx), "yes") {
+	fmt.Fprint(term.log, "To go ahead, type yes: ")
+	if !strings.EqualFold(term.readLine(ctx), "yes") {
 		return errors.New("not confirmed; calls are still held")
 	}
 	return nil
 }
 
 // currentHold takes the word only of a node that works, since another may have an old table.
-func (c *cli) currentHold(ctx context.Context) (string, error) {
+func currentHold(ctx context.Context, conn *connection) (string, error) {
 	var page api.CallList
-	err := c.get(ctx, "/v1/calls?failing=true", &page)
+	err := conn.get(ctx, "/v1/calls?failing=true", &page)
 	return page.Hold, err
 }
 
 // releaseCalls keeps trying while the hold stands, since a recovery takes a moment to restart its shards,
 // and mail that was just released takes one to have its turns.
-func (c *cli) releaseCalls(ctx context.Context, order api.ReleaseCalls) error {
-	deadline := time.Now().Add(c.timeout)
+func releaseCalls(ctx context.Context, conn *connection, log io.Writer, order api.ReleaseCalls) error {
+	deadline := time.Now().Add(conn.timeout)
 	for first := true; ; first = false {
-		err := c.call(ctx, http.MethodPost, "/v1/calls/release", order, nil)
+		err := conn.call(ctx, http.MethodPost, "/v1/calls/release", order, nil)
 		if !transient(err) && !api.HasCode(err, api.CodeConflict) || time.Now().After(deadline) {
 			return err
-		} else if cluster, _ := c.view(ctx); cluster.CallsHeld != order.Hold {
+		} else if cluster, _ := conn.view(ctx); cluster.CallsHeld != order.Hold {
 			return err
 		} else if first {
-			fmt.Fprintf(c.log, "Trying for up to %v: %v\n", c.timeout, err)
+			fmt.Fprintf(log, "Trying for up to %v: %v\n", conn.timeout, err)
 		}
 		if !wake.After(ctx, initPoll) {
 			return err

@@ -20,7 +20,7 @@ import (
 // retriesAtOnce is how many parked calls the command has under way.
 const retriesAtOnce = 16
 
-func (c *cli) callsRetry() *cobra.Command {
+func callsRetry(conn *connection, term *terminal) *cobra.Command {
 	var doubt string
 	cmd := &cobra.Command{
 		Use:   "retry --doubt DOUBT",
@@ -37,13 +37,13 @@ parked for key_may_differ may then leave, unless repeated mail was let through.`
 			if !slices.Contains(api.CallDoubts, doubt) {
 				return usagef("--doubt must be one of %s", strings.Join(api.CallDoubts, ", "))
 			}
-			parked, err := c.doubtful(cmd.Context())
+			parked, err := doubtful(cmd.Context(), conn)
 			if err != nil {
 				return err
 			}
 			parked = slices.DeleteFunc(parked, func(s api.Stuck) bool { return s.Doubt != doubt })
-			sent, failure := c.retryAll(cmd.Context(), parked)
-			err = c.print(map[string]int{"parked": len(parked), "answered": sent}, func(w io.Writer) {
+			sent, failure := retryAll(cmd.Context(), conn, parked)
+			err = term.print(map[string]int{"parked": len(parked), "answered": sent}, func(w io.Writer) {
 				fmt.Fprintf(w, "The services have answered %d of %s.\n", sent, count(len(parked), "parked call"))
 			})
 			return errors.Join(err, failure)
@@ -54,13 +54,13 @@ parked for key_may_differ may then leave, unless repeated mail was let through.`
 }
 
 // retryAll tries each once, and returns the first failure. A call that fails stays parked.
-func (c *cli) retryAll(ctx context.Context, parked []api.Stuck) (answered int, _ error) {
+func retryAll(ctx context.Context, conn *connection, parked []api.Stuck) (answered int, _ error) {
 	var retries errgroup.Group
 	var done atomic.Int64
 	retries.SetLimit(retriesAtOnce)
 	for _, s := range parked {
 		retries.Go(func() error {
-			if err := c.call(ctx, http.MethodPost, "/v1/parked/retry", api.Unpark{Actor: s.Actor, ID: s.ID}, nil); err != nil {
+			if err := conn.call(ctx, http.MethodPost, "/v1/parked/retry", api.Unpark{Actor: s.Actor, ID: s.ID}, nil); err != nil {
 				return fmt.Errorf("%s: %w", printable(s.Actor), err)
 			}
 			done.Add(1)
@@ -72,10 +72,10 @@ func (c *cli) retryAll(ctx context.Context, parked []api.Stuck) (answered int, _
 }
 
 // doubtful lists the mail and the calls that are parked for an operator's verdict.
-func (c *cli) doubtful(ctx context.Context) (parked []api.Stuck, _ error) {
+func doubtful(ctx context.Context, conn *connection) (parked []api.Stuck, _ error) {
 	for after, more := "", true; more; more = after != "" {
 		var page api.StuckList
-		if err := c.get(ctx, "/v1/parked?after="+url.QueryEscape(after), &page); err != nil {
+		if err := conn.get(ctx, "/v1/parked?after="+url.QueryEscape(after), &page); err != nil {
 			return nil, err
 		} else if len(page.Unreachable) > 0 {
 			const why = "what is parked cannot be listed, since the shards %v did not answer"

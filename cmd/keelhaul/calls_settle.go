@@ -10,7 +10,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/api"
 )
 
-func (c *cli) callsSettle() *cobra.Command {
+func callsSettle(conn *connection, term *terminal) *cobra.Command {
 	var yes, allLosses bool
 	cmd := &cobra.Command{
 		Use:   "settle --yes",
@@ -31,11 +31,11 @@ back to, and so on.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			ctx := cmd.Context()
-			held, err := c.currentHold(ctx) // which fails on a node that may have an old table
+			held, err := currentHold(ctx, conn) // which fails on a node that may have an old table
 			if err != nil {
 				return err
 			}
-			cluster, err := c.view(ctx)
+			cluster, err := conn.view(ctx)
 			switch {
 			case err != nil:
 			case held != "" || cluster.CallsHeld != "":
@@ -45,12 +45,12 @@ back to, and so on.`,
 				err = usagef("nothing was settled: account for each key that `keelhaul calls check` lists, and run this again with --yes")
 			default:
 				order := api.ReleaseCalls{Hold: cluster.CallsUnsettled, Settled: true, AllLosses: allLosses}
-				err = c.call(ctx, http.MethodPost, "/v1/calls/release", order, nil)
+				err = conn.call(ctx, http.MethodPost, "/v1/calls/release", order, nil)
 			}
 			if err != nil {
 				return err
 			}
-			return c.print(map[string]bool{"settled": true}, func(w io.Writer) {
+			return term.print(map[string]bool{"settled": true}, func(w io.Writer) {
 				fmt.Fprintln(w, "No more calls are parked as possible repeats. See `keelhaul parked` for those that already are.")
 			})
 		},

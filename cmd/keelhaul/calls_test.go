@@ -65,8 +65,8 @@ func TestCallsAreReleasedOnlyOnTheServicesKeysOrTheOperatorsWord(t *testing.T) {
 	} {
 		url, releases := heldCluster(t)
 		var said bytes.Buffer
-		command := &cli{in: strings.NewReader(c.typed), out: &said, log: &said}
-		code := command.run(t.Context(), strings.Fields("calls release --url "+url+" "+c.flags))
+		term := &terminal{in: strings.NewReader(c.typed), out: &said, log: &said}
+		code := run(t.Context(), new(connection), term, strings.Fields("calls release --url "+url+" "+c.flags))
 		if code != c.code || !strings.Contains(said.String(), c.says) || (releases.Load() > 0) != (c.code == exitOK) {
 			t.Errorf("%s exited %d after %d releases, want %d and %q:\n%s", c.flags, code, releases.Load(), c.code, c.says, &said)
 		}
@@ -102,8 +102,8 @@ func TestOnlyKnownKeysOrTheOperatorsWordSettleTheBooks(t *testing.T) {
 			_, _ = io.WriteString(w, "{}")
 		})
 		var said bytes.Buffer
-		command := &cli{in: strings.NewReader("yes"), out: &said, log: &said}
-		code := command.run(t.Context(), strings.Fields("calls "+c.command+" --url "+scripted(t, node.ServeHTTP)))
+		term := &terminal{in: strings.NewReader("yes"), out: &said, log: &said}
+		code := run(t.Context(), new(connection), term, strings.Fields("calls "+c.command+" --url "+scripted(t, node.ServeHTTP)))
 		close(orders)
 		if order := <-orders; code != c.code || order != c.order {
 			t.Errorf("%s exited %d after the order %q, want %d and %q:\n%s", c.command, code, order, c.code, c.order, &said)
@@ -122,8 +122,8 @@ func TestReleasePromisesParkingOnlyWhereTheClusterDoesIt(t *testing.T) {
 		node.Handle("GET /v1/cluster", saying(200, cluster))
 		node.Handle("POST /v1/calls/release", saying(200, "{}"))
 		var said bytes.Buffer
-		command := &cli{out: &said, log: &said}
-		code := command.run(t.Context(), strings.Fields("calls release --yes --url "+scripted(t, node.ServeHTTP)))
+		term := &terminal{out: &said, log: &said}
+		code := run(t.Context(), new(connection), term, strings.Fields("calls release --yes --url "+scripted(t, node.ServeHTTP)))
 		if code != exitOK || !strings.Contains(said.String(), says) {
 			t.Errorf("given %s it exited %d, and did not say %q:\n%s", cluster, code, says, &said)
 		}

@@ -1,12 +1,17 @@
 package main
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"net/url"
 	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/internal/base/api"
@@ -21,10 +26,21 @@ const (
 
 var errUnreachable = errors.New("no answer")
 
+// connection makes one command's requests of the --url nodes, and remembers what their answers have shown.
+type connection struct {
+	urls        []string
+	timeout     time.Duration
+	credentials api.Credentials
+	http        *http.Client // with the credentials
+	proxy       func(*http.Request) (*url.URL, error)
+	heard       heard
+	race        race
+}
+
 // connect turns the global settings into credentials and a client, and puts each
 // address in the form scheme://host:port.
-func (c *cli) connect() (err error) {
-	if c.credentials, err = program.Credentials(c.caFile, c.tokenFile); err != nil {
+func (c *connection) connect(caFile, tokenFile string) (err error) {
+	if c.credentials, err = program.Credentials(caFile, tokenFile); err != nil {
 		return err
 	}
 	if len(c.urls) == 0 {
@@ -39,14 +55,14 @@ func (c *cli) connect() (err error) {
 	return nil
 }
 
-func (c *cli) use(credentials api.Credentials) {
+func (c *connection) use(credentials api.Credentials) {
 	c.credentials = credentials
 	c.http = credentials.Client(&http.Transport{Proxy: c.proxy, DialContext: dialInTurn()})
 }
 
-func (c *cli) newClient() (*client.Client, error) { return client.New(c.clientConfig()) }
+func (c *connection) newClient() (*client.Client, error) { return client.New(c.clientConfig()) }
 
-func (c *cli) clientConfig() client.Config {
+func (c *connection) clientConfig() client.Config {
 	config := client.Config{URLs: c.urls, TLS: c.credentials.TLS, Token: c.credentials.Token}
 	if slices.ContainsFunc(c.urls, c.proxied) { // the client's own transport knows no proxy
 		config.Transport = &http.Transport{Proxy: c.proxy, TLSClientConfig: c.credentials.TLS}
@@ -55,13 +71,48 @@ func (c *cli) clientConfig() client.Config {
 }
 
 // proxied reports whether the environment names a proxy for an address.
-func (c *cli) proxied(base string) bool {
+func (c *connection) proxied(base string) bool {
 	to, err := url.Parse(base)
 	if err != nil || c.proxy == nil {
 		return false
 	}
 	proxy, _ := c.proxy(&http.Request{URL: to})
 	return proxy != nil
+}
+
+// A name may stand for several nodes. So it gets as many tries, and each new connection begins at its next address.
+
+// tries returns each --url, once for every node that it may stand for.
+func (c *connection) tries(ctx context.Context) []string {
+	ctx, cancel := context.WithTimeout(ctx, headStart)
+	defer cancel()
+	var again []string
+	for _, base := range c.urls {
+		to, err := url.Parse(base)
+		if err != nil || c.proxied(base) {
+			continue
+		}
+		ips, _ := net.DefaultResolver.LookupNetIP(ctx, "ip", to.Hostname()) // the dial will report a failure
+		for i, ip := range ips {
+			if i > 0 && ip.Unmap().Is4() == ips[0].Unmap().Is4() { // a node may have an address of each family
+				again = append(again, base)
+			}
+		}
+	}
+	return append(c.urls[:len(c.urls):len(c.urls)], again...)
+}
+
+func dialInTurn() func(ctx context.Context, network, address string) (net.Conn, error) {
+	to := api.AnyAddress{Lookup: net.DefaultResolver.LookupHost, Dial: new(net.Dialer).DialContext, Within: headStart}
+	var dials sync.Map // of *atomic.Uint32, by address
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		count, _ := dials.LoadOrStore(address, new(atomic.Uint32))
+		conn, err := to.Connect(context.WithValue(ctx, api.FirstAddressKey{}, count.(*atomic.Uint32).Add(1)-1), address)
+		if _, unresolved := err.(*net.DNSError); unresolved {
+			err = &net.OpError{Op: "dial", Net: network, Err: err} // which says that nothing was sent
+		}
+		return conn, err
+	}
 }
 
 // noAnswer explains why a request to base failed. It is errUnreachable unless

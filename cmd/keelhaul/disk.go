@@ -19,7 +19,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
 
-func (c *cli) diskCommand() *cobra.Command {
+func diskCommand(term *terminal) *cobra.Command {
 	var dir string
 	cmd := &cobra.Command{
 		Use:   "disk",
@@ -37,7 +37,7 @@ These commands work on files. Run them on the node's machine, as the node's user
 	}
 	cmd.PersistentFlags().StringVar(&dir, "data", "", "the node's data `folder`")
 	_ = cmd.MarkPersistentFlagRequired("data")
-	cmd.AddCommand(c.inspectCommand(&dir), c.takeBackCommand(&dir), c.setAsideCommand(&dir))
+	cmd.AddCommand(inspectCommand(term, &dir), takeBackCommand(term, &dir), setAsideCommand(term, &dir))
 	return cmd
 }
 
@@ -69,7 +69,7 @@ type shardOnADisk struct {
 	Unreadable [][2]ident.Slice `json:"unreadable,omitempty"`
 }
 
-func (c *cli) inspectCommand(dir *string) *cobra.Command {
+func inspectCommand(term *terminal, dir *string) *cobra.Command {
 	return &cobra.Command{
 		Use:     "inspect --data DIR",
 		Short:   "Read the condemned disks in a data folder, and say what is sound on each",
@@ -90,7 +90,7 @@ func (c *cli) inspectCommand(dir *string) *cobra.Command {
 					return fmt.Errorf("reading %s: %w", store.Path, err)
 				}
 			}
-			return c.print(map[string]any{"disks": found}, func(w io.Writer) {
+			return term.print(map[string]any{"disks": found}, func(w io.Writer) {
 				fmt.Fprintf(w, "%s holds %s.\n", *dir, count(len(found), "condemned disk"))
 				for _, in := range found {
 					in.write(w)
@@ -169,7 +169,7 @@ func firstLine(text string) string {
 	return line
 }
 
-func (c *cli) takeBackCommand(dir *string) *cobra.Command {
+func takeBackCommand(term *terminal, dir *string) *cobra.Command {
 	var confirm string
 	cmd := &cobra.Command{
 		Use:   "take-back --data DIR",
@@ -193,11 +193,11 @@ must not vote again. "keelhaul recover" salvages such disks.`,
 			}
 			code := fmt.Sprintf("%08x", uint32(xxhash.Sum64String(fmt.Sprint(plan.Identity))))
 			switch {
-			case confirm == "" && c.json:
-				return c.print(takenBack{Path: plan.Path, Confirm: code}, nil)
+			case confirm == "" && term.json:
+				return term.print(takenBack{Path: plan.Path, Confirm: code}, nil)
 			case confirm == "":
-				fmt.Fprintf(c.out, takeBackPlan, plan.Path, plan.Name, plan.Cluster, firstLine(plan.Reason), plan.Syncs)
-				err = c.askFor(cmd.Context(), code)
+				fmt.Fprintf(term.out, takeBackPlan, plan.Path, plan.Name, plan.Cluster, firstLine(plan.Reason), plan.Syncs)
+				err = term.askFor(cmd.Context(), code)
 			case confirm != code:
 				err = errors.New("that code is not of this disk, and nothing was changed; ask for a new one")
 			}
@@ -207,7 +207,7 @@ must not vote again. "keelhaul recover" salvages such disks.`,
 			if err != nil {
 				return err
 			}
-			return c.print(takenBack{Path: plan.Path, Confirm: code, Done: true}, func(w io.Writer) {
+			return term.print(takenBack{Path: plan.Path, Confirm: code, Done: true}, func(w io.Writer) {
 				fmt.Fprintf(w, "The disk is back. Start %s as usual.\n", plan.Name)
 			})
 		},
@@ -234,7 +234,7 @@ still true, the node will condemn the disk again. As after any restart, it will 
 vote nor answer until its peers have confirmed that it is no old copy.
 `
 
-func (c *cli) setAsideCommand(dir *string) *cobra.Command {
+func setAsideCommand(term *terminal, dir *string) *cobra.Command {
 	return &cobra.Command{
 		Use:   "set-aside --data DIR",
 		Short: "Let a cluster of one start beside its damaged disk, to salvage it",
@@ -250,7 +250,7 @@ node then starts and waits, and "keelhaul recover" salvages what is sound.`,
 			if err := errors.Join(folder.SetAside(), folder.Close()); err != nil {
 				return err
 			}
-			return c.print(map[string]bool{"done": true}, func(w io.Writer) {
+			return term.print(map[string]bool{"done": true}, func(w io.Writer) {
 				fmt.Fprintln(w, "The disk is set aside. Start the node, and run `keelhaul recover`.")
 			})
 		},

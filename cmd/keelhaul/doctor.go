@@ -19,7 +19,7 @@ import (
 // watchFor is the time between the doctor's two looks, over which rates are measured.
 const watchFor = 1500 * time.Millisecond
 
-func (c *cli) doctorCommand() *cobra.Command {
+func doctorCommand(conn *connection, term *terminal) *cobra.Command {
 	return &cobra.Command{
 		Use:   "doctor",
 		Short: "Say what is wrong with the cluster, and what to do",
@@ -27,14 +27,14 @@ func (c *cli) doctorCommand() *cobra.Command {
 It changes nothing. It exits 1 if it finds anything worse than a note.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			v, err := c.examine(cmd.Context())
+			v, err := examine(cmd.Context(), conn)
 			if errors.Is(err, errUnreachable) {
 				return fmt.Errorf("%w\nIf that is a node's --http address, see the end of its log: a node that stops says why. Any other node will do for --url", err)
 			} else if err != nil {
 				return err
 			}
 			document := map[string]any{"node": v.Cluster.Node, "findings": v.Findings}
-			if err := c.print(document, func(w io.Writer) { writeFindings(w, v) }); err != nil {
+			if err := term.print(document, func(w io.Writer) { writeFindings(w, v) }); err != nil {
 				return err
 			}
 			if n := len(problems(v)); n > 0 {
@@ -46,13 +46,13 @@ It changes nothing. It exits 1 if it finds anything worse than a note.`,
 }
 
 // examine looks twice, because the nodes measure rates from one look to the next.
-func (c *cli) examine(ctx context.Context) (v api.Vitals, err error) {
+func examine(ctx context.Context, conn *connection) (v api.Vitals, err error) {
 	const path = "/v1/cluster/vitals"
-	if err := c.call(ctx, http.MethodGet, path, nil, nil); err != nil {
+	if err := conn.call(ctx, http.MethodGet, path, nil, nil); err != nil {
 		return v, err
 	}
 	wake.After(ctx, watchFor)
-	err = c.call(ctx, http.MethodGet, path, nil, &v)
+	err = conn.call(ctx, http.MethodGet, path, nil, &v)
 	return v, err
 }
 

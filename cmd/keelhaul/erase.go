@@ -13,7 +13,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
 
-func (c *cli) eraseCommand() *cobra.Command {
+func eraseCommand(conn *connection, term *terminal) *cobra.Command {
 	var id string
 	var yes bool
 	cmd := &cobra.Command{
@@ -35,19 +35,19 @@ With --id the command is safe to repeat: it does not erase turns that came since
 				id = rand.Text()
 			}
 			if !yes {
-				fmt.Fprintf(c.log, "This cannot be undone. To erase %q, type yes: ", args[0])
-				if c.readLine(cmd.Context()) != "yes" {
+				fmt.Fprintf(term.log, "This cannot be undone. To erase %q, type yes: ", args[0])
+				if term.readLine(cmd.Context()) != "yes" {
 					return errors.New("not confirmed; nothing was erased")
 				}
 			}
-			return c.withActor(cmd.Context(), args[0], func(ctx context.Context, cluster *client.Client, a ident.Actor) error {
+			return conn.withActor(cmd.Context(), args[0], func(ctx context.Context, cluster *client.Client, a ident.Actor) error {
 				ack, err := cluster.Send(ctx, client.Erasure(a.Type, a.Key, id))
 				if errors.Is(err, client.ErrUnknown) {
 					return fmt.Errorf("%w\nTo settle it, erase again with --id %q", err, id)
 				} else if err != nil {
 					return err
 				}
-				return c.print(map[string]any{"id": id, "position": ack.Position, "duplicate": ack.Duplicate}, func(w io.Writer) {
+				return term.print(map[string]any{"id": id, "position": ack.Position, "duplicate": ack.Duplicate}, func(w io.Writer) {
 					fmt.Fprintf(w, "%q is erased up to position %d.\n", a.String(), ack.Position)
 					if ack.Duplicate {
 						fmt.Fprintln(w, "An earlier erasure with this id did that. Any later turns stay.")

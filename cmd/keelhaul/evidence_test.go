@@ -55,8 +55,8 @@ func TestVouchConfirmsWhatItHasListed(t *testing.T) {
 		last.Store(string(body))
 		saying(200, `{"nodes": [{"name": "n1", "waiting": "for n2", "start": "a-1"}]}`)(w, r)
 	})
-	c := &cli{in: strings.NewReader("yes\n"), out: io.Discard, log: io.Discard}
-	if c.run(t.Context(), []string{"vouch", "--all", "--url", url}); last.Load() != `{"confirm":true,"only":["a-1"]}` {
+	term := &terminal{in: strings.NewReader("yes\n"), out: io.Discard, log: io.Discard}
+	if run(t.Context(), new(connection), term, []string{"vouch", "--all", "--url", url}); last.Load() != `{"confirm":true,"only":["a-1"]}` {
 		t.Errorf("it confirmed %s", last.Load())
 	}
 }
@@ -69,8 +69,8 @@ func TestVouchConfirmsNothingThroughANodeThatCannotBindIt(t *testing.T) {
 		saying(200, `{"nodes": [{"name": "n1", "waiting": "for n2"}]}`)(w, r)
 	})
 	var log strings.Builder
-	c := &cli{in: strings.NewReader("yes\n"), out: io.Discard, log: &log}
-	if exit := c.run(t.Context(), []string{"vouch", "--all", "--url", url}); exit != exitFailed || !strings.Contains(log.String(), "earlier release") {
+	term := &terminal{in: strings.NewReader("yes\n"), out: io.Discard, log: &log}
+	if exit := run(t.Context(), new(connection), term, []string{"vouch", "--all", "--url", url}); exit != exitFailed || !strings.Contains(log.String(), "earlier release") {
 		t.Errorf("it exits with %d, and says %q", exit, log.String())
 	}
 }

@@ -39,7 +39,7 @@ type exportJob struct {
 	wrote time.Time // the latest page
 }
 
-func (c *cli) exportCommand() *cobra.Command {
+func exportCommand(conn *connection, term *terminal) *cobra.Command {
 	var output string
 	cmd := &cobra.Command{
 		Use:   "export TYPE",
@@ -50,14 +50,14 @@ only once it is whole, and the same command resumes an export that was cut short
 		Example: "  keelhaul export shipment --output shipments.jsonl",
 		Args:    cobra.ExactArgs(1),
 	}
-	j := &exportJob{bulkJob: c.newBulkJob(cmd, "actors")}
+	j := &exportJob{bulkJob: newBulkJob(conn, term, cmd, "actors")}
 	cmd.Flags().StringVarP(&output, "output", "o", "", "the `file` to write (default: standard output)")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		first, err := j.listPage(cmd.Context(), args[0], "", "", 1)
+		first, err := listPage(cmd.Context(), conn, args[0], "", "", 1)
 		if err != nil {
 			return err
 		}
-		if j.place, j.lines = bulk.Start(args[0], first.Scope), c.out; output != "" && output != "-" {
+		if j.place, j.lines = bulk.Start(args[0], first.Scope), term.out; output != "" && output != "-" {
 			return j.toFile(cmd.Context(), output)
 		}
 		return j.copy(cmd.Context())
@@ -66,14 +66,14 @@ only once it is whole, and the same command resumes an export that was cut short
 }
 
 func (j *exportJob) toFile(ctx context.Context, name string) error {
-	j.place.View += "/" + j.heard.origin() // a recovery may have lost what is in the file
+	j.place.View += "/" + j.conn.heard.origin() // a recovery may have lost what is in the file
 	out, err := bulk.OpenOutput(name, &j.place)
 	if err != nil {
 		return err
 	}
 	defer out.Close()
 	if j.lines = out; j.place.Actors > 0 {
-		fmt.Fprintf(j.log, "Resuming after %s actors. To begin anew instead, delete %s.resume.\n", humanize.Comma(j.place.Actors), name)
+		fmt.Fprintf(j.term.log, "Resuming after %s actors. To begin anew instead, delete %s.resume.\n", humanize.Comma(j.place.Actors), name)
 	}
 	began := time.Now()
 	if err := j.copy(ctx); err != nil && j.place.Actors > 0 {
@@ -83,7 +83,7 @@ func (j *exportJob) toFile(ctx context.Context, name string) error {
 	} else if err := out.Finish(); err != nil {
 		return err
 	}
-	return j.print(bulk.Counts{Done: j.place.Actors}, func(w io.Writer) {
+	return j.term.print(bulk.Counts{Done: j.place.Actors}, func(w io.Writer) {
 		fmt.Fprintf(w, "%s exported to %s, in %v.\n", humanize.Comma(j.place.Actors), name, time.Since(began).Round(10*time.Millisecond))
 	})
 }
@@ -94,7 +94,7 @@ func (j *exportJob) copy(ctx context.Context) error {
 	j.saved = time.Now()
 	err := j.readParts(ctx, limiter)
 	// A node turns readers away while the others' pages, on a narrow link, hold its memory.
-	for transient(err) && ctx.Err() == nil && time.Since(j.wrote) < j.timeout {
+	for transient(err) && ctx.Err() == nil && time.Since(j.wrote) < j.conn.timeout {
 		err = j.readParts(ctx, limiter)
 	}
 	if err != nil {
@@ -171,7 +171,7 @@ func (j *exportJob) page(ctx context.Context, after string, limit int) (page api
 	if page, err = j.states(ctx, after, limit); !isActorsOwn(err) {
 		return page, err
 	}
-	list, err := j.listPage(ctx, j.place.Type, "", after, limit)
+	list, err := listPage(ctx, j.conn, j.place.Type, "", after, limit)
 	for _, listed := range list.Actors {
 		a := ident.Actor{Type: j.place.Type, Key: listed.Key}
 		if bulk.PartOf(a) != bulk.PartAt(after) {
@@ -195,7 +195,7 @@ func (j *exportJob) lineOf(ctx context.Context, a ident.Actor, scope api.Scope) 
 	at := bulk.CursorOf(a, scope)
 	page, err := j.states(ctx, at, 1)
 	if isActorsOwn(err) {
-		if list, err := j.listPage(ctx, a.Type, "", at, 1); err != nil || len(list.Actors) == 0 || list.Actors[0].Key != a.Key {
+		if list, err := listPage(ctx, j.conn, a.Type, "", at, 1); err != nil || len(list.Actors) == 0 || list.Actors[0].Key != a.Key {
 			return nil, err
 		}
 	}
@@ -210,16 +210,16 @@ func (j *exportJob) lineOf(ctx context.Context, a ident.Actor, scope api.Scope) 
 }
 
 func (j *exportJob) states(ctx context.Context, after string, limit int) (page api.StateList, err error) {
-	err = j.getShown(ctx, fmt.Sprintf("/v1/states/%s?after=%s&limit=%d", url.PathEscape(j.place.Type), url.QueryEscape(after), limit), &page)
+	err = getShown(ctx, j.conn, fmt.Sprintf("/v1/states/%s?after=%s&limit=%d", url.PathEscape(j.place.Type), url.QueryEscape(after), limit), &page)
 	return page, err
 }
 
-// getShown is [cli.get], but does not wait for an actor that only another release can show.
-func (c *cli) getShown(ctx context.Context, path string, out any) error {
-	if err := c.read(ctx, path, out, headStart); err == nil || isActorsOwn(err) {
+// getShown is [connection.get], but does not wait for an actor that only another release can show.
+func getShown(ctx context.Context, conn *connection, path string, out any) error {
+	if err := conn.read(ctx, path, out, headStart); err == nil || isActorsOwn(err) {
 		return err
 	}
-	return c.get(ctx, path, out)
+	return conn.get(ctx, path, out)
 }
 
 func isActorsOwn(err error) bool {

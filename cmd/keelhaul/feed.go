@@ -21,7 +21,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/files"
 )
 
-func (c *cli) feedCommand() *cobra.Command {
+func feedCommand(conn *connection, term *terminal) *cobra.Command {
 	var o client.FeedOptions
 	var cursorFile string
 	var follow bool
@@ -55,7 +55,7 @@ that it has printed, so if it is killed it may print that page again, and never 
 				} else if len(bytes.TrimSpace(saved)) > 0 {
 					err = dropFirstPage(cursorFile)
 				} else if err == nil {
-					saved, err = c.repeatFirstPage(cursorFile)
+					saved, err = repeatFirstPage(term, cursorFile)
 				}
 				if err == nil {
 					err = files.RemoveUnfinished(filepath.Dir(cursorFile), func(name string) bool { return name == filepath.Base(cursorFile)+firstPageSuffix })
@@ -65,7 +65,7 @@ that it has printed, so if it is killed it may print that page again, and never 
 				}
 			}
 			o.UntilCaughtUp = !follow
-			return c.printFeed(cmd.Context(), types, o, cursorFile, filter)
+			return printFeed(cmd.Context(), conn, term, types, o, cursorFile, filter)
 		},
 	}
 	flags := cmd.Flags()
@@ -79,11 +79,11 @@ that it has printed, so if it is killed it may print that page again, and never 
 	return cmd
 }
 
-func (c *cli) printFeed(interrupted context.Context, types []string, o client.FeedOptions, cursorFile string, filter api.TurnFilter) error {
-	if err := c.read(interrupted, "/healthz", nil, 0); err != nil { // see withActor
+func printFeed(interrupted context.Context, conn *connection, term *terminal, types []string, o client.FeedOptions, cursorFile string, filter api.TurnFilter) error {
+	if err := conn.read(interrupted, "/healthz", nil, 0); err != nil { // see withActor
 		return err
 	}
-	cluster, err := c.newClient()
+	cluster, err := conn.newClient()
 	if err != nil {
 		return err
 	}
@@ -91,7 +91,7 @@ func (c *cli) printFeed(interrupted context.Context, types []string, o client.Fe
 	// --timeout is for each page, but a follower that has begun waits for as long as it takes.
 	ctx, cancel := context.WithCancelCause(interrupted)
 	defer cancel(nil)
-	late := time.AfterFunc(c.timeout, func() { cancel(context.DeadlineExceeded) })
+	late := time.AfterFunc(conn.timeout, func() { cancel(context.DeadlineExceeded) })
 	defer late.Stop()
 
 	for page, err := range cluster.Feed(ctx, types, o) {
@@ -107,7 +107,7 @@ func (c *cli) printFeed(interrupted context.Context, types []string, o client.Fe
 		}
 		if err != nil {
 			return err
-		} else if err := appendLines(c.out, lines); err != nil {
+		} else if err := appendLines(term.out, lines); err != nil {
 			return err
 		}
 		if cursorFile != "" && page.Cursor != o.Cursor {
@@ -116,7 +116,7 @@ func (c *cli) printFeed(interrupted context.Context, types []string, o client.Fe
 			}
 		}
 		if o.Cursor = page.Cursor; o.UntilCaughtUp {
-			late.Reset(c.timeout)
+			late.Reset(conn.timeout)
 		}
 	}
 	return nil
@@ -138,14 +138,14 @@ func dropFirstPage(cursorFile string) error {
 }
 
 // repeatFirstPage prints the one that an earlier run has left, if any, and returns the cursor after it.
-func (c *cli) repeatFirstPage(cursorFile string) (cursor []byte, _ error) {
+func repeatFirstPage(term *terminal, cursorFile string) (cursor []byte, _ error) {
 	kept, err := os.ReadFile(cursorFile + firstPageSuffix)
 	cursor, lines, _ := bytes.Cut(kept, []byte("\n"))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err
-	} else if err := appendLines(c.out, lines); err != nil {
+	} else if err := appendLines(term.out, lines); err != nil {
 		return nil, err
 	}
 	return cursor, saveCursor(cursorFile, string(cursor))

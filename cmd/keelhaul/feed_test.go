@@ -31,7 +31,7 @@ func TestFeedThatEndsInItsFirstPageMissesNoErasure(t *testing.T) {
 
 	reader, out := io.Pipe()
 	reader.Close()
-	if code := (&cli{out: out, log: io.Discard}).run(t.Context(), strings.Fields(feed)); code == exitOK {
+	if code := run(t.Context(), new(connection), &terminal{out: out, log: io.Discard}, strings.Fields(feed)); code == exitOK {
 		t.Fatal("the page was printed")
 	}
 	expect(t, "erase diary/a --yes"+at, exitOK, "")

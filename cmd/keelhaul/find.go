@@ -13,7 +13,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/app"
 )
 
-func (c *cli) findCommand() *cobra.Command {
+func findCommand(conn *connection, term *terminal) *cobra.Command {
 	var cursor string
 	var limit int
 	var counts bool
@@ -36,15 +36,15 @@ func (c *cli) findCommand() *cobra.Command {
 			case limit < 1:
 				return usagef("--limit must be at least 1")
 			case !counts:
-				return c.find(cmd.Context(), path, cursor, limit)
+				return find(cmd.Context(), conn, term, path, cursor, limit)
 			case cursor != "":
 				return usagef("--count takes no --cursor")
 			}
 			var answer api.IndexCount
-			if err := c.get(cmd.Context(), path+"&count=true", &answer); err != nil {
+			if err := conn.get(cmd.Context(), path+"&count=true", &answer); err != nil {
 				return err
 			}
-			return c.print(answer, func(w io.Writer) { row(w, answer.Count) })
+			return term.print(answer, func(w io.Writer) { row(w, answer.Count) })
 		},
 	}
 	for _, condition := range conditions {
@@ -56,19 +56,19 @@ func (c *cli) findCommand() *cobra.Command {
 	return cmd
 }
 
-func (c *cli) find(ctx context.Context, path, cursor string, limit int) error {
+func find(ctx context.Context, conn *connection, term *terminal, path, cursor string, limit int) error {
 	all := api.IndexPage{Actors: []api.IndexedActor{}, Cursor: cursor}
 	for more := true; more; more = all.Cursor != "" && len(all.Actors) < limit {
 		var page api.IndexPage
-		if err := c.get(ctx, fmt.Sprintf("%s&cursor=%s&limit=%d", path, url.QueryEscape(all.Cursor), limit-len(all.Actors)), &page); err != nil {
+		if err := conn.get(ctx, fmt.Sprintf("%s&cursor=%s&limit=%d", path, url.QueryEscape(all.Cursor), limit-len(all.Actors)), &page); err != nil {
 			return err
 		}
 		all.Actors, all.Cursor = append(all.Actors, page.Actors...), page.Cursor
 	}
 	if all.Cursor != "" {
-		defer fmt.Fprintf(c.log, "There may be more: go on with --cursor=%s\n", all.Cursor)
+		defer fmt.Fprintf(term.log, "There may be more: go on with --cursor=%s\n", all.Cursor)
 	}
-	return c.print(all, func(w io.Writer) {
+	return term.print(all, func(w io.Writer) {
 		row(w, "KEY", "POSITION", "VALUE")
 		for _, a := range all.Actors {
 			row(w, printable(a.Key), a.Position, clip(string(a.Value)))
@@ -76,7 +76,7 @@ func (c *cli) find(ctx context.Context, path, cursor string, limit int) error {
 	})
 }
 
-func (c *cli) indexesCommand() *cobra.Command {
+func indexesCommand(conn *connection, term *terminal) *cobra.Command {
 	return &cobra.Command{
 		Use:     "indexes TYPE",
 		Short:   "List a type's indexes, and whether they are ready",
@@ -84,10 +84,10 @@ func (c *cli) indexesCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			var list api.IndexList
-			if err := c.get(cmd.Context(), "/v1/indexes/"+url.PathEscape(args[0]), &list); err != nil {
+			if err := conn.get(cmd.Context(), "/v1/indexes/"+url.PathEscape(args[0]), &list); err != nil {
 				return err
 			}
-			return c.print(list, func(w io.Writer) {
+			return term.print(list, func(w io.Writer) {
 				row(w, "NAME", "VERSION", "KIND", "STATE")
 				for _, x := range list.Indexes {
 					row(w, x.Name, x.Version, x.Kind, printable(cmp.Or(x.Detail, "ready")))

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"io"
 	"net/http"
 	"strings"
 	"testing"
@@ -41,12 +42,13 @@ func TestARiskOfTheLayoutHidesNoSilentNode(t *testing.T) {
 			"n2 did not report":  api.Vitals{Cluster: cluster, Reports: map[string]*api.Report{"n1": {}, "n3": {}}},
 			"could not be asked": api.CodeUnavailable,
 		} {
-			cmd := scriptedNodes(func(r *http.Request) (any, time.Duration) {
+			conn := scriptedNodes(func(r *http.Request) (any, time.Duration) {
 				if r.URL.Path == "/v1/cluster" {
 					return cluster, 0
 				}
 				return reports, 0
-			}).cli("http://127.0.0.1:1").statusCommand()
+			}).connect("http://127.0.0.1:1")
+			cmd := statusCommand(conn, &terminal{out: io.Discard, log: io.Discard})
 			cmd.SilenceErrors, cmd.SilenceUsage = true, true
 			cmd.SetArgs([]string{"--check"})
 			if err := cmd.ExecuteContext(t.Context()); err == nil || !strings.Contains(err.Error(), want) {

@@ -24,7 +24,7 @@ type heard struct {
 }
 
 // hear takes in a node's answer. It refuses a page of actors that is of another cluster or history than those before it.
-func (c *cli) hear(ctx context.Context, base string, header http.Header, document any) error {
+func (c *connection) hear(ctx context.Context, base string, header http.Header, document any) error {
 	c.heard.answered.Store(true)
 	switch document.(type) {
 	case *api.ActorList, *api.StateList:

@@ -28,7 +28,7 @@ type importJob struct {
 	dialect bulk.Dialect
 }
 
-func (c *cli) importCommand() *cobra.Command {
+func importCommand(conn *connection, term *terminal) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "import [TYPE MESSAGE] [FILE]",
 		Short: "Send a message for each line of a file",
@@ -44,7 +44,7 @@ twice, even if lines have been added, moved or mended.`,
   keelhaul import shipment set_manifest boxes.jsonl --key-field box --id first-load`,
 		Args: cobra.MaximumNArgs(3),
 	}
-	j, flags := &importJob{bulkJob: c.newSendingJob(cmd)}, cmd.Flags()
+	j, flags := &importJob{bulkJob: newSendingJob(conn, term, cmd)}, cmd.Flags()
 	flags.StringVar(&j.layout.Key, "key-field", "", "the column, `field` or JSON Pointer that has the actor's key")
 	flags.StringSliceVar(&j.layout.IDFields, "id-field", nil, "the `field` that has the message's id, or several that make one")
 	flags.StringVar(&j.layout.ID, "id", "", "the id of every message, if no actor gets two; with --id-field, the start of each")
@@ -77,13 +77,13 @@ func (j *importJob) run(cmd *cobra.Command, args []string) error {
 	case slices.ContainsFunc(layoutFlags, given):
 		return usagef("--key-field, --id-field and --id need a TYPE and a MESSAGE")
 	default:
-		err = j.read(ctx, "/healthz", nil, 0)
+		err = j.conn.read(ctx, "/healthz", nil, 0)
 	}
 	if err != nil {
 		return err
 	}
 
-	input := j.in
+	input := j.term.in
 	if name != "-" {
 		opened, err := os.Open(name)
 		if err != nil {
@@ -123,7 +123,7 @@ func (j *importJob) completeLayout(ctx context.Context, actorType, message strin
 	var declared api.Webhook
 	if message == api.EraseMessage {
 		return usagef("use keelhaul erase")
-	} else if err := j.get(ctx, api.WebhookPath(actorType, message), &declared); err != nil {
+	} else if err := j.conn.get(ctx, api.WebhookPath(actorType, message), &declared); err != nil {
 		return err
 	}
 	l.Type, l.Message, l.Key, l.Declared = actorType, message, cmp.Or(l.Key, declared.KeyFrom), declared
@@ -137,7 +137,7 @@ func (j *importJob) completeLayout(ctx context.Context, actorType, message strin
 	var openAPI struct {
 		Components struct{ Schemas map[string]json.RawMessage }
 	}
-	if err := j.get(ctx, "/openapi.json", &openAPI); err != nil {
+	if err := j.conn.get(ctx, "/openapi.json", &openAPI); err != nil {
 		return err
 	} else if err := json.Unmarshal(openAPI.Components.Schemas[actorType+".Message."+message], &l.Schema); err != nil {
 		return fmt.Errorf("/openapi.json does not describe %s; is a deploy under way? (%w)", message, err)

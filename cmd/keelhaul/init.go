@@ -15,7 +15,7 @@ import (
 
 const initPoll = 200 * time.Millisecond
 
-func (c *cli) initCommand() *cobra.Command {
+func initCommand(conn *connection, term *terminal) *cobra.Command {
 	var request api.Init
 	var retention, wait time.Duration
 	var ifNew bool
@@ -36,14 +36,14 @@ A cluster is founded only once; nodes that start later join it by themselves.`,
 			}
 			ctx, cancel := context.WithTimeout(cmd.Context(), wait)
 			defer cancel()
-			cluster, err := c.found(ctx, request)
+			cluster, err := found(ctx, conn, term.log, request)
 			if ifNew && api.HasCode(err, api.CodeAlreadyInitialized) {
-				return c.print(cluster, func(w io.Writer) { fmt.Fprintln(w, "The cluster was already founded, and is unchanged.") })
+				return term.print(cluster, func(w io.Writer) { fmt.Fprintln(w, "The cluster was already founded, and is unchanged.") })
 			}
 			if err != nil {
 				return err
 			}
-			return c.print(cluster, func(w io.Writer) {
+			return term.print(cluster, func(w io.Writer) {
 				fmt.Fprintf(w, "Founded cluster %s: %s, %s.\n",
 					cluster.ID, count(len(cluster.Nodes), "node"), count(cluster.Shards.Total, "shard"))
 			})
@@ -63,22 +63,22 @@ A cluster is founded only once; nodes that start later join it by themselves.`,
 
 // found takes the --url node from not yet running to ready, saying what it is
 // waiting for whenever that changes.
-func (c *cli) found(ctx context.Context, request api.Init) (api.Cluster, error) {
+func found(ctx context.Context, conn *connection, log io.Writer, request api.Init) (api.Cluster, error) {
 	// Two nodes that have not met must not each be asked to found a cluster.
-	others := c.urls[1:]
-	c.urls = c.urls[:1]
+	others := conn.urls[1:]
+	conn.urls = conn.urls[:1]
 
 	asked := false // an earlier request of ours may have founded the cluster
 	for said := ""; ; {
-		cluster, err := c.view(ctx)
+		cluster, err := conn.view(ctx)
 		var waiting string
 		switch {
 		case err != nil && !transient(err):
 			return cluster, err
-		case err != nil && request.Restore != nil && c.anyTakesWrites(ctx, others):
+		case err != nil && request.Restore != nil && anyTakesWrites(ctx, conn, others):
 			return cluster, api.Errorf(api.CodeAlreadyInitialized, "the cluster is already founded") // the restore checks by whom
 		case err != nil:
-			waiting = c.urls[0] + " to come up"
+			waiting = conn.urls[0] + " to come up"
 		case asked && takesWrites(cluster):
 			return cluster, nil
 		case cluster.Initialized && asked:
@@ -88,7 +88,7 @@ func (c *cli) found(ctx context.Context, request api.Init) (api.Cluster, error) 
 		case !cluster.Initialized && alive(cluster) < request.Nodes:
 			waiting = fmt.Sprintf("%d nodes to meet (%d so far)", request.Nodes, alive(cluster))
 		default:
-			err := c.call(ctx, http.MethodPost, "/v1/cluster/init", request, nil)
+			err := conn.call(ctx, http.MethodPost, "/v1/cluster/init", request, nil)
 			switch {
 			case err == nil, asked && api.HasCode(err, api.CodeAlreadyInitialized):
 				waiting = said
@@ -101,7 +101,7 @@ func (c *cli) found(ctx context.Context, request api.Init) (api.Cluster, error) 
 		}
 		// A request that ctx cut short says nothing new of the cluster.
 		if waiting != said && (said == "" || ctx.Err() == nil) {
-			fmt.Fprintln(c.log, "Waiting for", waiting)
+			fmt.Fprintln(log, "Waiting for", waiting)
 			said = waiting
 		}
 		if !wake.After(ctx, initPoll) {
@@ -116,9 +116,9 @@ func takesWrites(cluster api.Cluster) bool {
 }
 
 // anyTakesWrites asks each of the nodes in turn.
-func (c *cli) anyTakesWrites(ctx context.Context, urls []string) bool {
+func anyTakesWrites(ctx context.Context, conn *connection, urls []string) bool {
 	for _, url := range urls {
-		node := &cli{urls: []string{url}, timeout: c.timeout, credentials: c.credentials, http: c.http, proxy: c.proxy, out: c.out, log: c.log}
+		node := &connection{urls: []string{url}, timeout: conn.timeout, http: conn.http, proxy: conn.proxy}
 		if cluster, err := node.view(ctx); err == nil && takesWrites(cluster) {
 			return true
 		}

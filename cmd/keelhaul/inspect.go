@@ -15,7 +15,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
 
-func (c *cli) itemsCommand() *cobra.Command {
+func itemsCommand(conn *connection, term *terminal) *cobra.Command {
 	var after string
 	var limit int
 	cmd := &cobra.Command{
@@ -27,7 +27,7 @@ func (c *cli) itemsCommand() *cobra.Command {
 			if limit < 1 {
 				return usagef("--limit must be at least 1")
 			}
-			return c.withActor(cmd.Context(), args[0], func(ctx context.Context, cluster *client.Client, of ident.Actor) error {
+			return conn.withActor(cmd.Context(), args[0], func(ctx context.Context, cluster *client.Client, of ident.Actor) error {
 				page := struct {
 					Items []api.Item `json:"items"`
 					Next  string     `json:"next,omitempty"`
@@ -37,12 +37,12 @@ func (c *cli) itemsCommand() *cobra.Command {
 						return err
 					} else if len(page.Items) == limit {
 						page.Next = page.Items[limit-1].Key
-						defer fmt.Fprintln(c.log, "There are more: give the last key as --after.")
+						defer fmt.Fprintln(term.log, "There are more: give the last key as --after.")
 						break
 					}
 					page.Items = append(page.Items, api.Item{Key: item.Key, Value: item.Value})
 				}
-				return c.print(page, func(w io.Writer) {
+				return term.print(page, func(w io.Writer) {
 					row(w, "KEY", "VALUE")
 					for _, item := range page.Items {
 						row(w, printable(item.Key), clip(string(item.Value)))
@@ -56,22 +56,22 @@ func (c *cli) itemsCommand() *cobra.Command {
 	return cmd
 }
 
-func (c *cli) pendingCommand() *cobra.Command {
+func pendingCommand(conn *connection, term *terminal) *cobra.Command {
 	return &cobra.Command{
 		Use:     "pending TYPE/KEY",
 		Short:   "Show an actor's timers, open questions and calls, and undelivered mail",
 		Example: "  keelhaul pending shipment/box-1",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			return c.withActor(cmd.Context(), args[0], func(ctx context.Context, cluster *client.Client, of ident.Actor) error {
+			return conn.withActor(cmd.Context(), args[0], func(ctx context.Context, cluster *client.Client, of ident.Actor) error {
 				pending, err := cluster.Pending(ctx, of.Type, of.Key)
 				if err != nil {
 					return err
 				} else if pending.MoreTimers || pending.MoreOutbox {
-					defer fmt.Fprintln(c.log, "There are more: timers and mail each stop at a hundred.")
+					defer fmt.Fprintln(term.log, "There are more: timers and mail each stop at a hundred.")
 				}
-				return c.print(pending, func(w io.Writer) {
-					writePending(w, pending, c.explainMail(ctx, cluster, of, pending))
+				return term.print(pending, func(w io.Writer) {
+					writePending(w, pending, explainMail(ctx, conn, cluster, of, pending))
 				})
 			})
 		},

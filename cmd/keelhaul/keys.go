@@ -20,14 +20,14 @@ import (
 	"github.com/keelhaul/keelhaul/internal/transport/keys"
 )
 
-func (c *cli) keysCommand() *cobra.Command {
+func keysCommand(conn *connection, term *terminal) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "keys",
 		Short: "Make a cluster's keys, and rotate them",
 		Long: `These commands change only a folder on this machine. You copy its cluster.key and
 tokens.json to each node, which takes them up within a second. See docs/security.md.`,
 	}
-	cmd.AddCommand(c.newKeysCommand(), c.checkKeysCommand(), c.rotateKeysCommand())
+	cmd.AddCommand(newKeysCommand(term), checkKeysCommand(conn, term), rotateKeysCommand(conn, term))
 	return cmd
 }
 
@@ -39,7 +39,7 @@ func completeFolder(_ *cobra.Command, args []string, _ string) ([]string, cobra.
 	return nil, cobra.ShellCompDirectiveFilterDirs
 }
 
-func (c *cli) newKeysCommand() *cobra.Command {
+func newKeysCommand(term *terminal) *cobra.Command {
 	var hosts []string
 	cmd := &cobra.Command{
 		Use:               "new DIR",
@@ -54,7 +54,7 @@ func (c *cli) newKeysCommand() *cobra.Command {
 			}
 			cluster, tokens := folder.Path(keys.ClusterFile), folder.Path(keys.TokensFile)
 			ca, admin := folder.Path(keys.CAFile), folder.Path(keys.AdminTokenFile)
-			return c.print(map[string]string{"cluster_key": cluster, "tokens": tokens, "ca": ca, "admin_token": admin}, func(w io.Writer) {
+			return term.print(map[string]string{"cluster_key": cluster, "tokens": tokens, "ca": ca, "admin_token": admin}, func(w io.Writer) {
 				row(w, cluster, "for every node; secret")
 				row(w, tokens, "for every node")
 				row(w, ca, "for every client")
@@ -68,18 +68,18 @@ func (c *cli) newKeysCommand() *cobra.Command {
 	return cmd
 }
 
-func (c *cli) checkKeysCommand() *cobra.Command {
+func checkKeysCommand(conn *connection, term *terminal) *cobra.Command {
 	return &cobra.Command{
 		Use:               "check DIR",
 		Short:             "Ask every node whether it has this folder's keys and tokens",
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: completeFolder,
 		RunE: func(cmd *cobra.Command, args []string) error {
-			nodes, _, err := c.surveyKeys(cmd.Context(), keys.Folder(args[0]))
+			nodes, _, err := surveyKeys(cmd.Context(), conn, keys.Folder(args[0]))
 			if nodes == nil {
 				return err
 			}
-			return errors.Join(c.print(nodes, func(w io.Writer) {
+			return errors.Join(term.print(nodes, func(w io.Writer) {
 				row(w, "NODE", "KEYS")
 				for _, n := range nodes {
 					row(w, n.Name, n.Verdict)
@@ -95,7 +95,7 @@ var afterStep = map[keys.Step]string{
 	keys.Done:     "The old keys are gone.\nCopy cluster.key to every node, and ca.crt to every client.",
 }
 
-func (c *cli) rotateKeysCommand() *cobra.Command {
+func rotateKeysCommand(conn *connection, term *terminal) *cobra.Command {
 	var unchecked bool
 	var gone, hosts []string
 	cmd := &cobra.Command{
@@ -115,7 +115,7 @@ keys rule out. So it also refuses until you have said that their folders are gon
 				if unchecked {
 					return nil
 				}
-				nodes, cluster, err := c.surveyKeys(cmd.Context(), folder)
+				nodes, cluster, err := surveyKeys(cmd.Context(), conn, folder)
 				if err := folder.NextCovers(nodes.certificates(), hosts); err != nil {
 					return fmt.Errorf("nothing was changed: %w", err)
 				}
@@ -123,7 +123,7 @@ keys rule out. So it also refuses until you have said that their folders are gon
 					return nil // a node may have refused the last files, and be down for that
 				}
 				if err = errors.Join(err, nodes.err()); err == nil {
-					err = c.needGivenUpListed(cmd.Context(), cluster)
+					err = needGivenUpListed(cmd.Context(), conn, cluster)
 				}
 				if err != nil {
 					return fmt.Errorf("nothing was changed (--unchecked would go ahead): %w", err)
@@ -133,7 +133,7 @@ keys rule out. So it also refuses until you have said that their folders are gon
 			if err != nil {
 				return err
 			}
-			return c.print(map[string]any{"step": step, "steps": keys.Done}, func(w io.Writer) {
+			return term.print(map[string]any{"step": step, "steps": keys.Done}, func(w io.Writer) {
 				fmt.Fprintf(w, "Step %d of %d. %s\n", step, keys.Done, afterStep[step])
 			})
 		},
@@ -154,12 +154,12 @@ func viewerSpeaks(cluster api.Cluster, version uint32) bool {
 
 // needGivenUpListed fails if the view is an earlier release's, and a recovery may have given up disks.
 // Such a recovery restarts the directory, which that release shows only in a metric.
-func (c *cli) needGivenUpListed(ctx context.Context, cluster api.Cluster) error {
+func needGivenUpListed(ctx context.Context, conn *connection, cluster api.Cluster) error {
 	if !cluster.Initialized || viewerSpeaks(cluster, givenUpVersion) {
 		return nil
 	}
 	var metrics plainText
-	if err := c.get(ctx, "/metrics", &metrics); err != nil {
+	if err := conn.get(ctx, "/metrics", &metrics); err != nil {
 		return fmt.Errorf("node %s runs an earlier release, which tells of forced recoveries only at /metrics: %w", cluster.Node, err)
 	}
 	_, rest, _ := strings.Cut(string(metrics), "\nkeelhaul_cluster_table_version ")
@@ -225,16 +225,16 @@ func (s keysSurvey) certificates() (all []*x509.Certificate) {
 }
 
 // surveyKeys returns a survey together with an error if it may lack a node.
-func (c *cli) surveyKeys(ctx context.Context, folder keys.Folder) (keysSurvey, api.Cluster, error) {
+func surveyKeys(ctx context.Context, conn *connection, folder keys.Folder) (keysSurvey, api.Cluster, error) {
 	want, err := folder.Fingerprint()
 	if err != nil {
 		return nil, api.Cluster{}, err
 	}
-	cluster, err := c.view(ctx)
+	cluster, err := conn.view(ctx)
 	if err != nil {
 		return nil, api.Cluster{}, err
 	}
-	answers := c.askForKeys(ctx, cluster.Nodes)
+	answers := askForKeys(ctx, conn, cluster.Nodes)
 	survey := make(keysSurvey, len(cluster.Nodes))
 	for i, n := range cluster.Nodes {
 		var has []string
@@ -269,14 +269,14 @@ type keysAnswer struct {
 }
 
 // askForKeys returns the answer at each node's URL, in order, and then those at the other addresses of --url.
-func (c *cli) askForKeys(ctx context.Context, nodes []api.Node) []keysAnswer {
+func askForKeys(ctx context.Context, conn *connection, nodes []api.Node) []keysAnswer {
 	var urls []string
 	uses := map[string]int{}
 	for _, n := range nodes {
 		urls = append(urls, n.URL)
 		uses[n.URL]++
 	}
-	for _, url := range c.urls {
+	for _, url := range conn.urls {
 		if uses[url] == 0 {
 			urls = append(urls, url)
 		}
@@ -287,11 +287,11 @@ func (c *cli) askForKeys(ctx context.Context, nodes []api.Node) []keysAnswer {
 		asking.Go(func() {
 			a := &answers[i]
 			ctx := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
-				if conn, ok := got.Conn.(*tls.Conn); ok {
-					a.served = conn.ConnectionState().PeerCertificates
+				if secure, ok := got.Conn.(*tls.Conn); ok {
+					a.served = secure.ConnectionState().PeerCertificates
 				}
 			}})
-			if a.err = c.callNode(ctx, http.MethodGet, url, "/v1/keys", nil, &a.Keys); a.err != nil || a.Node != "" {
+			if a.err = conn.callNode(ctx, http.MethodGet, url, "/v1/keys", nil, &a.Keys); a.err != nil || a.Node != "" {
 				return
 			}
 			// An earlier release names itself only in another answer. That is the same node's if the address is one node's own.
@@ -300,7 +300,7 @@ func (c *cli) askForKeys(ctx context.Context, nodes []api.Node) []keysAnswer {
 				return
 			}
 			var self api.Standing
-			a.err = c.callNode(ctx, http.MethodGet, url, "/v1/cluster?brief=true", nil, &self)
+			a.err = conn.callNode(ctx, http.MethodGet, url, "/v1/cluster?brief=true", nil, &self)
 			a.Node, a.Cluster = self.Node, self.ID
 		})
 	}

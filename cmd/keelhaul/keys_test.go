@@ -23,7 +23,7 @@ import (
 
 func output(t *testing.T, line string) (string, int) {
 	var out bytes.Buffer
-	code := (&cli{out: &out, log: io.Discard}).run(t.Context(), strings.Fields(line))
+	code := run(t.Context(), new(connection), &terminal{out: &out, log: io.Discard}, strings.Fields(line))
 	return strings.TrimSpace(out.String()), code
 }
 

@@ -70,8 +70,8 @@ func (m *forgottenMail) writeCounts(w io.Writer, traced bool) {
 }
 
 // countDoubts counts the parked mail that may be a repeat.
-func (c *cli) countDoubts(ctx context.Context) (map[string]int, error) {
-	parked, err := c.doubtful(ctx)
+func countDoubts(ctx context.Context, conn *connection) (map[string]int, error) {
+	parked, err := doubtful(ctx, conn)
 	counts := map[string]int{}
 	for _, m := range parked {
 		if m.IsDoubtfulMail() {
@@ -82,8 +82,8 @@ func (c *cli) countDoubts(ctx context.Context) (map[string]int, error) {
 }
 
 // forgotten reads all pages, or with a release takes them off the list.
-func (c *cli) forgotten(ctx context.Context, release *api.MailRelease, limit int) (*forgottenMail, error) {
-	parked, err := c.countDoubts(ctx)
+func forgotten(ctx context.Context, conn *connection, release *api.MailRelease, limit int) (*forgottenMail, error) {
+	parked, err := countDoubts(ctx, conn)
 	if err != nil {
 		return nil, err
 	}
@@ -91,9 +91,9 @@ func (c *cli) forgotten(ctx context.Context, release *api.MailRelease, limit int
 	for after := ""; ; {
 		var page api.ForgottenList
 		if release == nil {
-			err = c.get(ctx, "/v1/mail?after="+url.QueryEscape(after), &page)
+			err = conn.get(ctx, "/v1/mail?after="+url.QueryEscape(after), &page)
 		} else {
-			err = c.call(ctx, http.MethodPost, "/v1/mail/release", api.MailRelease{History: release.History, After: after, Traced: release.Traced}, &page)
+			err = conn.call(ctx, http.MethodPost, "/v1/mail/release", api.MailRelease{History: release.History, After: after, Traced: release.Traced}, &page)
 		}
 		all.History = cmp.Or(all.History, page.History)
 		for _, f := range page.Mail {
@@ -105,7 +105,7 @@ func (c *cli) forgotten(ctx context.Context, release *api.MailRelease, limit int
 	}
 }
 
-func (c *cli) mailCommand() *cobra.Command {
+func mailCommand(conn *connection, term *terminal) *cobra.Command {
 	var limit int
 	cmd := &cobra.Command{
 		Use:   "mail",
@@ -115,11 +115,11 @@ func (c *cli) mailCommand() *cobra.Command {
 			if limit < 1 {
 				return usagef("--limit must be 1 or more")
 			}
-			all, err := c.forgotten(cmd.Context(), nil, limit)
+			all, err := forgotten(cmd.Context(), conn, nil, limit)
 			if err != nil {
 				return err
 			}
-			return c.print(all, func(w io.Writer) {
+			return term.print(all, func(w io.Writer) {
 				if len(all.Mail)+len(all.Parked) == 0 {
 					fmt.Fprintln(w, "No mail is forgotten.")
 					return
@@ -145,11 +145,11 @@ func (c *cli) mailCommand() *cobra.Command {
 		},
 	}
 	cmd.Flags().IntVar(&limit, "limit", 100, "the most lines to list; the counts are of all")
-	cmd.AddCommand(c.mailRelease())
+	cmd.AddCommand(mailRelease(conn, term))
 	return cmd
 }
 
-func (c *cli) mailRelease() *cobra.Command {
+func mailRelease(conn *connection, term *terminal) *cobra.Command {
 	var (
 		order api.MailRelease
 		yes   bool
@@ -172,10 +172,10 @@ if another recovery or restore has followed. Without, it releases the list as it
 				return usagef("--history is empty; give the id that `keelhaul mail` has shown")
 			}
 			// The list is read first in any case, since that fails if a shard could not be released.
-			all, err := c.forgotten(cmd.Context(), nil, 0)
+			all, err := forgotten(cmd.Context(), conn, nil, 0)
 			if err == nil && yes {
 				order.History = cmp.Or(order.History, all.History)
-				all, err = c.forgotten(cmd.Context(), &order, 0)
+				all, err = forgotten(cmd.Context(), conn, &order, 0)
 			}
 			if err != nil {
 				return err
@@ -183,19 +183,19 @@ if another recovery or restore has followed. Without, it releases the list as it
 			if !order.Traced {
 				all.Traced = 0
 				if n := all.Parked[api.Traced]; n > 0 {
-					fmt.Fprintf(c.log, "Parked for traced mail of the same client's message: %d. Skip or retry those; see `keelhaul parked`.\n", n)
+					fmt.Fprintf(term.log, "Parked for traced mail of the same client's message: %d. Skip or retry those; see `keelhaul parked`.\n", n)
 				}
 				delete(all.Parked, api.Traced)
 			}
 			if n := all.Parked[api.NeedsVerdict]; n > 0 {
-				fmt.Fprintf(c.log, "Parked before a recovery or a restore: %d. No release applies those: skip or retry them.\n", n)
+				fmt.Fprintf(term.log, "Parked before a recovery or a restore: %d. No release applies those: skip or retry them.\n", n)
 				delete(all.Parked, api.NeedsVerdict)
 			}
 			if len(all.Parked) > 0 { // a receiver's list does not show which those are
-				fmt.Fprintln(c.log, "Parked mail that a second recovery has made its sender forget is counted here, "+
+				fmt.Fprintln(term.log, "Parked mail that a second recovery has made its sender forget is counted here, "+
 					"but stays parked. See `keelhaul parked` after the release.")
 			}
-			if err := c.print(all, func(w io.Writer) {
+			if err := term.print(all, func(w io.Writer) {
 				fmt.Fprintln(w, map[bool]string{true: "Released. What was parked for this is applied within seconds:", false: "A release applies what is parked for this:"}[yes])
 				all.writeCounts(w, order.Traced)
 			}); err != nil || yes {

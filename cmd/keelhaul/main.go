@@ -10,9 +10,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
-	"net/url"
 	"os"
 	"os/signal"
 	"syscall"
@@ -45,23 +43,6 @@ var (
 		"build", "outcome", "since", "until", "except"}
 )
 
-// cli is what all commands share: the global flags and the standard streams.
-type cli struct {
-	urls    []string
-	json    bool
-	timeout time.Duration
-
-	caFile, tokenFile string
-	credentials       api.Credentials
-	http              *http.Client // with the credentials
-	proxy             func(*http.Request) (*url.URL, error)
-	heard             heard
-	race              race
-
-	in       io.Reader
-	out, log io.Writer
-}
-
 func main() {
 	interruptions := []os.Signal{os.Interrupt, syscall.SIGTERM}
 	if !signal.Ignored(syscall.SIGHUP) { // to ask for it would undo nohup
@@ -69,59 +50,60 @@ func main() {
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), interruptions...)
 	context.AfterFunc(ctx, stop) // a second signal ends the process at once
-	c := &cli{in: os.Stdin, out: os.Stdout, log: os.Stderr, proxy: http.ProxyFromEnvironment}
-	os.Exit(c.run(ctx, os.Args[1:]))
+	term := &terminal{in: os.Stdin, out: os.Stdout, log: os.Stderr}
+	os.Exit(run(ctx, &connection{proxy: http.ProxyFromEnvironment}, term, os.Args[1:]))
 }
 
-func (c *cli) commands() []*cobra.Command {
+func commands(conn *connection, term *terminal) []*cobra.Command {
 	return []*cobra.Command{
-		c.newCommand(),
-		c.initCommand(),
-		c.statusCommand(),
-		c.doctorCommand(),
-		topCommand(c),
-		c.sendCommand(),
-		c.sendAllCommand(),
-		c.importCommand(),
-		c.exportCommand(),
-		c.getCommand(),
-		c.historyCommand(),
-		c.watchCommand(),
-		c.feedCommand(),
-		turnsCommand(c),
-		redoCommand(c),
-		c.eraseCommand(),
-		c.listCommand(),
-		c.itemsCommand(),
-		c.pendingCommand(),
-		c.findCommand(),
-		c.indexesCommand(),
-		c.placementCommand(),
-		c.parkedCommand(),
-		c.mailCommand(),
-		c.sweepCommand(),
-		c.callsCommand(),
-		c.schemaCommand(),
-		c.nodeCommand(),
-		c.backupCommand(),
-		c.archiveCommand(),
-		c.restoreCommand(),
-		c.standbyCommand(),
-		c.promoteCommand(),
-		c.recoverCommand(),
-		c.vouchCommand(),
-		c.setCommand(),
-		usageCommand(c),
-		c.diskCommand(),
-		c.keysCommand(),
-		c.tokenCommand(),
-		c.benchCommand(),
+		newCommand(term),
+		initCommand(conn, term),
+		statusCommand(conn, term),
+		doctorCommand(conn, term),
+		topCommand(conn, term),
+		sendCommand(conn, term),
+		sendAllCommand(conn, term),
+		importCommand(conn, term),
+		exportCommand(conn, term),
+		getCommand(conn, term),
+		historyCommand(conn, term),
+		watchCommand(conn, term),
+		feedCommand(conn, term),
+		turnsCommand(conn, term),
+		redoCommand(conn, term),
+		eraseCommand(conn, term),
+		listCommand(conn, term),
+		itemsCommand(conn, term),
+		pendingCommand(conn, term),
+		findCommand(conn, term),
+		indexesCommand(conn, term),
+		placementCommand(conn, term),
+		parkedCommand(conn, term),
+		mailCommand(conn, term),
+		sweepCommand(conn, term),
+		callsCommand(conn, term),
+		schemaCommand(conn, term),
+		nodeCommand(conn, term),
+		backupCommand(conn, term),
+		archiveCommand(conn, term),
+		restoreCommand(conn, term),
+		standbyCommand(conn, term),
+		promoteCommand(conn, term),
+		recoverCommand(conn, term),
+		vouchCommand(conn, term),
+		setCommand(conn, term),
+		usageCommand(conn, term),
+		diskCommand(term),
+		keysCommand(conn, term),
+		tokenCommand(term),
+		benchCommand(conn, term),
 		program.VersionCommand(),
 	}
 }
 
 // run executes one command line and returns the exit code.
-func (c *cli) run(ctx context.Context, args []string) int {
+func run(ctx context.Context, conn *connection, term *terminal, args []string) int {
+	var caFile, tokenFile string
 	parsed := false // an error before this is set is one of usage
 	root := &cobra.Command{
 		Use:           "keelhaul",
@@ -134,20 +116,20 @@ func (c *cli) run(ctx context.Context, args []string) int {
 			err := errors.Join(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups(), program.Settle(cmd.Root().PersistentFlags()))
 			err = errors.Join(err, program.NotEmpty(cmd.Flags(), neverEmpty...), program.NotTwice(cmd.Flags(), neverTwice...))
 			if cmd.Annotations[offline] == "" {
-				err = errors.Join(err, noURL, c.connect())
+				err = errors.Join(err, noURL, conn.connect(caFile, tokenFile))
 			}
 			parsed = err == nil
 			return err
 		},
 	}
 	flags := root.PersistentFlags()
-	flags.StringSliceVar(&c.urls, "url", nil, "a node's HTTP address, or several (default "+defaultAddress+")")
-	flags.StringVar(&c.caFile, "ca", "", "the `file` of the authority to trust: the cluster's ca.crt")
-	flags.StringVar(&c.tokenFile, "token-file", "", "a `file` that holds the token (default: the token in $"+program.TokenVariable+")")
-	flags.BoolVar(&c.json, "json", false, "print JSON, for scripts")
-	flags.DurationVar(&c.timeout, "timeout", 15*time.Second, "how long to keep trying a request")
+	flags.StringSliceVar(&conn.urls, "url", nil, "a node's HTTP address, or several (default "+defaultAddress+")")
+	flags.StringVar(&caFile, "ca", "", "the `file` of the authority to trust: the cluster's ca.crt")
+	flags.StringVar(&tokenFile, "token-file", "", "a `file` that holds the token (default: the token in $"+program.TokenVariable+")")
+	flags.BoolVar(&term.json, "json", false, "print JSON, for scripts")
+	flags.DurationVar(&conn.timeout, "timeout", 15*time.Second, "how long to keep trying a request")
 	program.AddConfigFlag(flags)
-	for _, cmd := range c.commands() {
+	for _, cmd := range commands(conn, term) {
 		if !cmd.Runnable() { // cobra would answer a mistyped subcommand with the help, and no error
 			cmd.Args, cmd.Annotations = cobra.NoArgs, map[string]string{offline: "yes"}
 			cmd.RunE = func(cmd *cobra.Command, _ []string) error { return cmd.Help() }
@@ -156,17 +138,17 @@ func (c *cli) run(ctx context.Context, args []string) int {
 	}
 	program.ReadAsTyped(root, args, verbatim...)
 	root.SetArgs(args)
-	root.SetOut(c.out)
-	root.SetErr(c.log)
+	root.SetOut(term.out)
+	root.SetErr(term.log)
 
 	cmd, err := root.ExecuteContextC(ctx)
 	if err == nil {
 		return exitOK
 	}
-	fmt.Fprintln(c.log, "keelhaul:", escapeControls(err.Error()))
+	fmt.Fprintln(term.log, "keelhaul:", escapeControls(err.Error()))
 	switch {
 	case !parsed || errors.As(err, new(usageError)):
-		fmt.Fprintf(c.log, "Run '%s --help' for usage.\n", cmd.CommandPath())
+		fmt.Fprintf(term.log, "Run '%s --help' for usage.\n", cmd.CommandPath())
 		return exitUsage
 	case transient(err) || ctx.Err() != nil && errors.Is(err, context.Cause(ctx)):
 		return exitUnavailable

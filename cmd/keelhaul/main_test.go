@@ -27,8 +27,8 @@ import (
 func expect(t *testing.T, line string, code int, pattern string) {
 	t.Helper()
 	var out, log bytes.Buffer
-	c := &cli{in: strings.NewReader(`{"code": "from stdin"}`), out: &out, log: &log}
-	got := c.run(t.Context(), strings.Fields(line))
+	term := &terminal{in: strings.NewReader(`{"code": "from stdin"}`), out: &out, log: &log}
+	got := run(t.Context(), new(connection), term, strings.Fields(line))
 	text := out.String()
 	if code != exitOK {
 		text = log.String()

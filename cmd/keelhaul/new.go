@@ -12,8 +12,8 @@ import (
 	"github.com/keelhaul/keelhaul/internal/ops/starter"
 )
 
-func (c *cli) newCommand() *cobra.Command {
-	m := starter.Module{Version: program.Release, Log: c.log}
+func newCommand(term *terminal) *cobra.Command {
+	m := starter.Module{Version: program.Release, Log: term.log}
 	const sources = "your clone, or the unpacked keelhaul-" + program.Release + "-source.tar.gz"
 	cmd := &cobra.Command{
 		Use:   "new DIR --source FOLDER",
@@ -38,7 +38,7 @@ Keelhaul itself is in no registry, so the module points at a folder with its sou
 			if err := m.Create(cmd.Context()); err != nil {
 				return err
 			}
-			return c.print(map[string]string{"dir": m.Dir, "module": m.Path}, func(w io.Writer) {
+			return term.print(map[string]string{"dir": m.Dir, "module": m.Path}, func(w io.Writer) {
 				fmt.Fprintf(w, "The module %s is in %s. There:\n\n", m.Path, m.Dir)
 				row(w, "  go test ./...", "tests the actor in account/")
 				row(w, "  go run . dev", "runs it on three nodes")

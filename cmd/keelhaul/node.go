@@ -17,7 +17,7 @@ import (
 
 const drainPoll = 250 * time.Millisecond
 
-func (c *cli) nodeCommand() *cobra.Command {
+func nodeCommand(conn *connection, term *terminal) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "node",
 		Short: "Take a node out of the cluster",
@@ -26,9 +26,9 @@ dead for good needs only to be removed. A restart needs neither. Any step that w
 cost a shard or the cluster its majority is refused.`,
 	}
 	cmd.AddCommand(
-		c.nodeAction(api.Drain, "Move a node's replicas to the others", "%s keeps nothing now, and can be removed.", undrained),
-		c.nodeAction(api.Resume, "Let a drained node take its share again", "%s takes its share again.", nil),
-		c.nodeAction(api.Remove, "Take a drained or dead node off the roster", "%s is removed, and can be stopped.", unrebuilt),
+		nodeAction(conn, term, api.Drain, "Move a node's replicas to the others", "%s keeps nothing now, and can be removed.", undrained),
+		nodeAction(conn, term, api.Resume, "Let a drained node take its share again", "%s takes its share again.", nil),
+		nodeAction(conn, term, api.Remove, "Take a drained or dead node off the roster", "%s is removed, and can be stopped.", unrebuilt),
 	)
 	return cmd
 }
@@ -36,7 +36,7 @@ cost a shard or the cluster its majority is refused.`,
 // A progress says what is still to happen after an action on a node, or "".
 type progress func(cluster api.Cluster, name string) (string, error)
 
-func (c *cli) nodeAction(action api.NodeAction, short, done string, remaining progress) *cobra.Command {
+func nodeAction(conn *connection, term *terminal, action api.NodeAction, short, done string, remaining progress) *cobra.Command {
 	var detach bool
 	cmd := &cobra.Command{
 		Use:   string(action) + " NAME",
@@ -44,17 +44,17 @@ func (c *cli) nodeAction(action api.NodeAction, short, done string, remaining pr
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			change := api.NodeChange{Name: args[0], Action: action}
-			cluster, err := c.changeNode(cmd.Context(), change)
+			cluster, err := changeNode(cmd.Context(), conn, change)
 			message := fmt.Sprintf(done, change.Name)
 			if detach {
 				message = "Begun. `keelhaul status` shows the progress."
 			} else if err == nil && remaining != nil {
-				cluster, err = c.follow(cmd.Context(), cluster, change, remaining)
+				cluster, err = follow(cmd.Context(), conn, term.log, cluster, change, remaining)
 			}
 			if err != nil {
 				return err
 			}
-			return c.print(cluster, func(w io.Writer) { fmt.Fprintln(w, message) })
+			return term.print(cluster, func(w io.Writer) { fmt.Fprintln(w, message) })
 		},
 	}
 	if remaining != nil {
@@ -64,16 +64,16 @@ func (c *cli) nodeAction(action api.NodeAction, short, done string, remaining pr
 }
 
 // changeNode gives an order until it is answered.
-func (c *cli) changeNode(ctx context.Context, change api.NodeChange) (cluster api.Cluster, err error) {
+func changeNode(ctx context.Context, conn *connection, change api.NodeChange) (cluster api.Cluster, err error) {
 	var wasMember, repeated bool
 	if change.Action == api.Remove { // to tell a removal that has worked unanswered from a mistyped name
-		before, _ := c.view(ctx)
+		before, _ := conn.view(ctx)
 		wasMember = !slices.Contains([]string{"", api.NodeJoining}, stateOfNode(before, change.Name))
 	}
-	err = c.insist(ctx, func(time.Time) error {
-		err := c.call(ctx, http.MethodPost, "/v1/cluster/nodes", change, &cluster)
+	err = conn.insist(ctx, func(time.Time) error {
+		err := conn.call(ctx, http.MethodPost, "/v1/cluster/nodes", change, &cluster)
 		if problem, ok := errors.AsType[*api.Error](err); ok && problem.Code == api.CodeNotFound && wasMember && repeated {
-			if cluster, err = c.view(ctx); err == nil && stateOfNode(cluster, change.Name) != "" && cluster.Node != change.Name {
+			if cluster, err = conn.view(ctx); err == nil && stateOfNode(cluster, change.Name) != "" && cluster.Node != change.Name {
 				return api.Errorf(api.CodeUnavailable, "%s is removed, but %s has not heard of that yet", change.Name, cluster.Node)
 			}
 		}
@@ -92,7 +92,7 @@ func stateOfNode(cluster api.Cluster, name string) string {
 }
 
 // follow polls until nothing remains, and says what does whenever that changes.
-func (c *cli) follow(ctx context.Context, cluster api.Cluster, change api.NodeChange, remaining progress) (api.Cluster, error) {
+func follow(ctx context.Context, conn *connection, log io.Writer, cluster api.Cluster, change api.NodeChange, remaining progress) (api.Cluster, error) {
 	knewOfDrain := map[string]bool{} // by whose view it is: another may be behind, but none goes back
 	for said := ""; ; {
 		switch state := stateOfNode(cluster, change.Name); {
@@ -107,20 +107,20 @@ func (c *cli) follow(ctx context.Context, cluster api.Cluster, change api.NodeCh
 			return cluster, err
 		}
 		if left != said {
-			fmt.Fprintln(c.log, "Waiting:", left)
+			fmt.Fprintln(log, "Waiting:", left)
 			said = left
 		}
 		if !wake.After(ctx, drainPoll) {
 			return cluster, fmt.Errorf("stopped watching (%w); the cluster carries on by itself", ctx.Err())
 		}
-		switch latest, err := c.view(ctx); {
+		switch latest, err := conn.view(ctx); {
 		case err != nil && !transient(err):
 			return cluster, err
 		case err != nil:
 		case latest.ID == cluster.ID && latest.InMajority, change.Action == api.Remove && latest.Node == change.Name:
 			cluster = latest
 		default: // a node with an empty disk counts no replicas, and one that is cut off sees no progress
-			c.urls = slices.Concat(c.urls[1:], c.urls[:1])
+			conn.urls = slices.Concat(conn.urls[1:], conn.urls[:1])
 		}
 	}
 }

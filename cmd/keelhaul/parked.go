@@ -15,23 +15,23 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/api"
 )
 
-func (c *cli) parkedCommand() *cobra.Command {
-	cmd := c.parkedList()
+func parkedCommand(conn *connection, term *terminal) *cobra.Command {
+	cmd := parkedList(conn, term)
 	cmd.Use, cmd.Short = "parked", "List, show, retry and skip messages that keep failing"
 	cmd.Long = `A message from an actor or a timer is parked when its handler keeps failing, or the
 program has none. It is kept, and holds up only its sender's later messages to the
 same actor. It is tried again whenever its actor gets a new host, so deploying a
 mended program is enough. With no command, the parked messages are listed.`
 	cmd.AddCommand(
-		c.parkedList(),
-		c.parkedShow(),
-		c.unparkCommand("retry", "Try a parked message again now", "The message had its turn, at position %d."),
-		c.unparkCommand("skip", "Give up on a parked message, for good; its actor's history records that", "The message was skipped, at position %d."),
+		parkedList(conn, term),
+		parkedShow(conn, term),
+		unparkCommand(conn, term, "retry", "Try a parked message again now", "The message had its turn, at position %d."),
+		unparkCommand(conn, term, "skip", "Give up on a parked message, for good; its actor's history records that", "The message was skipped, at position %d."),
 	)
 	return cmd
 }
 
-func (c *cli) parkedList() *cobra.Command {
+func parkedList(conn *connection, term *terminal) *cobra.Command {
 	var (
 		refused bool
 		limit   int
@@ -48,15 +48,15 @@ func (c *cli) parkedList() *cobra.Command {
 			if refused {
 				kind = "refused"
 			}
-			list, more, err := c.listStuck(cmd.Context(), kind, limit)
+			list, more, err := listStuck(cmd.Context(), conn, kind, limit)
 			if err != nil {
 				return err
 			}
-			if err := c.print(list, func(w io.Writer) { writeStuck(w, kind, list.Messages) }); err != nil {
+			if err := term.print(list, func(w io.Writer) { writeStuck(w, kind, list.Messages) }); err != nil {
 				return err
 			}
 			if more {
-				fmt.Fprintln(c.log, "There may be more; raise --limit to see them.")
+				fmt.Fprintln(term.log, "There may be more; raise --limit to see them.")
 			}
 			if len(list.Unreachable) > 0 {
 				return api.Errorf(api.CodeUnavailable, "the list leaves out the shards %v, which did not answer", list.Unreachable)
@@ -69,11 +69,11 @@ func (c *cli) parkedList() *cobra.Command {
 	return cmd
 }
 
-func (c *cli) listStuck(ctx context.Context, kind string, limit int) (all api.StuckList, more bool, err error) {
+func listStuck(ctx context.Context, conn *connection, kind string, limit int) (all api.StuckList, more bool, err error) {
 	all.Messages = []api.Stuck{}
 	for after := ""; ; {
 		var page api.StuckList
-		if err := c.get(ctx, "/v1/"+kind+"?after="+url.QueryEscape(after), &page); err != nil {
+		if err := conn.get(ctx, "/v1/"+kind+"?after="+url.QueryEscape(after), &page); err != nil {
 			return all, false, err
 		}
 		all.Messages, all.Unreachable = append(all.Messages, page.Messages...), append(all.Unreachable, page.Unreachable...)
@@ -111,7 +111,7 @@ func stuckSource(m api.Stuck) string { return printable(cmp.Or(m.From, "timer "+
 
 func stuckTime(m api.Stuck) string { return time.UnixMilli(m.TimeMs).UTC().Format(time.RFC3339) }
 
-func (c *cli) parkedShow() *cobra.Command {
+func parkedShow(conn *connection, term *terminal) *cobra.Command {
 	return &cobra.Command{
 		Use:   "show TYPE/KEY ID",
 		Short: "Show a parked message, with its body and why it fails",
@@ -119,10 +119,10 @@ func (c *cli) parkedShow() *cobra.Command {
 		RunE: func(cmd *cobra.Command, args []string) error {
 			var m api.Stuck
 			query := url.Values{"actor": {args[0]}, "id": {args[1]}}
-			if err := c.get(cmd.Context(), "/v1/parked/message?"+query.Encode(), &m); err != nil {
+			if err := conn.get(cmd.Context(), "/v1/parked/message?"+query.Encode(), &m); err != nil {
 				return err
 			}
-			return c.print(m, func(w io.Writer) {
+			return term.print(m, func(w io.Writer) {
 				row(w, "Message", m.Message)
 				row(w, "From", stuckSource(m))
 				row(w, "Body", printable(string(m.Body)))
@@ -142,17 +142,17 @@ func (c *cli) parkedShow() *cobra.Command {
 	}
 }
 
-func (c *cli) unparkCommand(verb, short, done string) *cobra.Command {
+func unparkCommand(conn *connection, term *terminal, verb, short, done string) *cobra.Command {
 	return &cobra.Command{
 		Use:   verb + " TYPE/KEY ID",
 		Short: short,
 		Args:  cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			var turn api.Unparked
-			if err := c.call(cmd.Context(), http.MethodPost, "/v1/parked/"+verb, api.Unpark{Actor: args[0], ID: args[1]}, &turn); err != nil {
+			if err := conn.call(cmd.Context(), http.MethodPost, "/v1/parked/"+verb, api.Unpark{Actor: args[0], ID: args[1]}, &turn); err != nil {
 				return err
 			}
-			return c.print(turn, func(w io.Writer) {
+			return term.print(turn, func(w io.Writer) {
 				if turn.Position == 0 {
 					fmt.Fprintln(w, "The message needed no turn: it was a call, which now has its result, or an answer whose asker has timed out.")
 				} else {

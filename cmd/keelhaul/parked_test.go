@@ -81,10 +81,10 @@ func TestParked(t *testing.T) {
 	expect(t, "parked", exitOK, "No message is parked")
 	expect(t, `send relay/a pass {"Words":["no","one","one","two"]}`, exitOK, "")
 
-	c := &cli{urls: []string{url}, timeout: time.Minute, http: http.DefaultClient}
+	c := &connection{urls: []string{url}, timeout: time.Minute, http: http.DefaultClient}
 	var parked api.StuckList
 	for start := time.Now(); len(parked.Messages) < 2; time.Sleep(time.Second) {
-		if parked, _, _ = c.listStuck(t.Context(), "parked", 10); time.Since(start) > 2*time.Minute {
+		if parked, _, _ = listStuck(t.Context(), c, "parked", 10); time.Since(start) > 2*time.Minute {
 			t.Fatalf("parked: %+v", parked)
 		}
 	}

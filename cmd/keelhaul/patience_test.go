@@ -40,8 +40,8 @@ func (s scriptedNodes) RoundTrip(r *http.Request) (*http.Response, error) {
 	return &http.Response{StatusCode: status, Header: http.Header{api.HeaderHistory: {"a"}}, Body: body, Request: r}, nil
 }
 
-func (s scriptedNodes) cli(urls ...string) *cli {
-	return &cli{urls: urls, timeout: 15 * time.Second, http: &http.Client{Transport: s}, out: io.Discard, log: io.Discard}
+func (s scriptedNodes) connect(urls ...string) *connection {
+	return &connection{urls: urls, timeout: 15 * time.Second, http: &http.Client{Transport: s}}
 }
 
 func TestAnAnswerThatIsArrivingIsWaitedFor(t *testing.T) {
@@ -59,7 +59,7 @@ func TestAnAnswerThatIsArrivingIsWaitedFor(t *testing.T) {
 			c := scriptedNodes(func(*http.Request) (any, time.Duration) {
 				asks.Add(1)
 				return map[string]string{"page": strings.Repeat("x", 100)}, link.pause
-			}).cli("http://127.0.0.1:1", "http://127.0.0.1:2")
+			}).connect("http://127.0.0.1:1", "http://127.0.0.1:2")
 			var readers sync.WaitGroup
 			for range 8 {
 				readers.Go(func() {
@@ -85,7 +85,7 @@ func TestReadsLeaveANodeWhoseAnswersTrickle(t *testing.T) {
 					return page, time.Microsecond
 				}
 				return page, 100 * time.Millisecond
-			}).cli(urls...)
+			}).connect(urls...)
 			began := time.Now()
 			for range 5 {
 				if err := c.get(t.Context(), "/page", new(map[string]string)); err != nil || time.Since(began) > within {
@@ -101,7 +101,7 @@ func TestAnExportGivesUpOnlyWhenNothingGetsThrough(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			var mu sync.Mutex
 			left, busyUntil := pages, time.Now()
-			cmd := scriptedNodes(func(r *http.Request) (any, time.Duration) {
+			conn := scriptedNodes(func(r *http.Request) (any, time.Duration) {
 				mu.Lock()
 				defer mu.Unlock()
 				if !strings.HasPrefix(r.URL.Path, "/v1/states/") {
@@ -111,7 +111,8 @@ func TestAnExportGivesUpOnlyWhenNothingGetsThrough(t *testing.T) {
 				}
 				left, busyUntil = left-1, time.Now().Add(time.Minute)
 				return api.StateList{Actors: []json.RawMessage{}}, 5 * time.Second
-			}).cli("http://127.0.0.1:1").exportCommand()
+			}).connect("http://127.0.0.1:1")
+			cmd := exportCommand(conn, &terminal{out: io.Discard, log: io.Discard})
 			cmd.SilenceErrors, cmd.SilenceUsage = true, true
 			cmd.SetArgs([]string{"shipment"})
 			if err := cmd.ExecuteContext(t.Context()); (err == nil) != (pages == bulk.Parts) || left > 0 {
@@ -142,13 +143,14 @@ func TestAnOrderAboutANodeEndsAsItTrulyDid(t *testing.T) {
 		"another node is behind": {"drain", "", []any{draining, view("n2", api.NodeAlive, 1), drained}},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			cmd := scriptedNodes(func(*http.Request) (answer any, _ time.Duration) {
+			conn := scriptedNodes(func(*http.Request) (answer any, _ time.Duration) {
 				if len(story.answers) == 0 {
 					return noMember, 0
 				}
 				answer, story.answers = story.answers[0], story.answers[1:]
 				return answer, 0
-			}).cli("http://127.0.0.1:1").nodeCommand()
+			}).connect("http://127.0.0.1:1")
+			cmd := nodeCommand(conn, &terminal{out: io.Discard, log: io.Discard})
 			cmd.SilenceErrors, cmd.SilenceUsage = true, true
 			cmd.SetArgs([]string{story.action, "n4"})
 			if err := cmd.ExecuteContext(t.Context()); (err == nil) != (story.failure == "") || err != nil && !strings.Contains(err.Error(), story.failure) {

@@ -19,12 +19,12 @@ const explainWithin = 3 * time.Second
 type mailNotes struct{ outbox, parked map[int]string }
 
 // explainMail asks the receivers, since only they know what is parked.
-func (c *cli) explainMail(ctx context.Context, cluster *client.Client, of ident.Actor, p client.Pending) mailNotes {
+func explainMail(ctx context.Context, conn *connection, cluster *client.Client, of ident.Actor, p client.Pending) mailNotes {
 	ctx, cancel := context.WithTimeout(ctx, explainWithin)
 	defer cancel()
 	notes := mailNotes{map[int]string{}, map[int]string{}}
 	for i, m := range p.Parked {
-		notes.parked[i] = c.whyParked(ctx, of.String(), m.ID)
+		notes.parked[i] = whyParked(ctx, conn, of.String(), m.ID)
 	}
 	for i, m := range p.Outbox {
 		there, err := pendingOf(ctx, cluster, m.To)
@@ -37,7 +37,7 @@ func (c *cli) explainMail(ctx context.Context, cluster *client.Client, of ident.
 			continue
 		}
 		if parked := there.Parked[at]; parked.Number == m.Number {
-			notes.outbox[i] = c.whyParked(ctx, m.To, parked.ID)
+			notes.outbox[i] = whyParked(ctx, conn, m.To, parked.ID)
 		} else if parked.Number < m.Number {
 			notes.outbox[i] = fmt.Sprintf("behind mail %d, which is parked", parked.Number)
 		}
@@ -54,10 +54,10 @@ func pendingOf(ctx context.Context, cluster *client.Client, address string) (cli
 }
 
 // whyParked leaves the reason out if it cannot be read, as by a limited token.
-func (c *cli) whyParked(ctx context.Context, actor, id string) string {
+func whyParked(ctx context.Context, conn *connection, actor, id string) string {
 	var m api.Stuck
 	query := url.Values{"actor": {actor}, "id": {id}}
-	if c.get(ctx, "/v1/parked/message?"+query.Encode(), &m) != nil {
+	if conn.get(ctx, "/v1/parked/message?"+query.Encode(), &m) != nil {
 		return "parked as " + id
 	}
 	return printable(fmt.Sprintf("parked as %s: %.160s", id, m.Reason))

@@ -1,9 +1,7 @@
 package main
 
 import (
-	"bufio"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -17,7 +15,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/wake"
 )
 
-func (c *cli) recoverCommand() *cobra.Command {
+func recoverCommand(conn *connection, term *terminal) *cobra.Command {
 	var request api.Recover
 	cmd := &cobra.Command{
 		Use:   "recover",
@@ -38,25 +36,25 @@ it loses nothing of that side. It also takes the cluster back to old folders.`,
 		Example: "  keelhaul recover\n  keelhaul recover --confirm 5f0c91aa",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			c.urls = c.urls[:1] // a plan is one node's view
-			plan, err := c.recovery(cmd.Context(), request)
+			conn.urls = conn.urls[:1] // a plan is one node's view
+			plan, err := recovery(cmd.Context(), conn, request)
 			if err != nil {
 				return err
 			}
-			if err := c.print(plan, func(w io.Writer) { writeRecovery(w, plan) }); err != nil || c.json || plan.Done || plan.Confirm == "" {
+			if err := term.print(plan, func(w io.Writer) { writeRecovery(w, plan) }); err != nil || term.json || plan.Done || plan.Confirm == "" {
 				return err
 			}
 			if err := request.CheckForgone(plan); err != nil { // the node would, but only once the code is typed
 				return err
 			}
-			if err := c.askFor(cmd.Context(), plan.Confirm); err != nil {
+			if err := term.askFor(cmd.Context(), plan.Confirm); err != nil {
 				return err
 			}
 			request.Confirm = plan.Confirm
-			if plan, err = c.recovery(cmd.Context(), request); err != nil {
+			if plan, err = recovery(cmd.Context(), conn, request); err != nil {
 				return err
 			}
-			writeRecovered(c.out, plan)
+			writeRecovered(term.out, plan)
 			return nil
 		},
 	}
@@ -76,36 +74,12 @@ func writeRecovered(w io.Writer, plan api.Recovery) {
 }
 
 // recovery keeps asking for a plan while a node is busy reading a disk that it has set aside.
-func (c *cli) recovery(ctx context.Context, request api.Recover) (plan api.Recovery, err error) {
-	for deadline := time.Now().Add(c.timeout); ; {
-		err = c.call(ctx, http.MethodPost, "/v1/cluster/recover", request, &plan)
+func recovery(ctx context.Context, conn *connection, request api.Recover) (plan api.Recovery, err error) {
+	for deadline := time.Now().Add(conn.timeout); ; {
+		err = conn.call(ctx, http.MethodPost, "/v1/cluster/recover", request, &plan)
 		if request.Confirm != "" || !api.HasCode(err, api.CodeUnavailable) || time.Now().After(deadline) || !wake.After(ctx, initPoll) {
 			return plan, err
 		}
-	}
-}
-
-// askFor has the operator type a plan's code.
-func (c *cli) askFor(ctx context.Context, code string) error {
-	fmt.Fprintf(c.log, "\nTo go ahead, type %s: ", code)
-	if c.readLine(ctx) != code {
-		return errors.New("not confirmed; nothing was changed")
-	}
-	return nil
-}
-
-// readLine is empty if the input ends, or the user interrupts.
-func (c *cli) readLine(ctx context.Context) string {
-	typed := make(chan string, 1)
-	go func() {
-		line, _ := bufio.NewReader(c.in).ReadString('\n')
-		typed <- strings.TrimSpace(line)
-	}()
-	select {
-	case line := <-typed:
-		return line
-	case <-ctx.Done():
-		return ""
 	}
 }
 

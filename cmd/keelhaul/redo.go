@@ -28,7 +28,7 @@ Turns that have outlived the retention are gone, and are not counted here.`
 // redoAtOnce is how many actors have a redo under way.
 const redoAtOnce = 64
 
-func redoCommand(c *cli) *cobra.Command {
+func redoCommand(conn *connection, term *terminal) *cobra.Command {
 	var (
 		flags       turnFlags
 		except      string
@@ -53,17 +53,17 @@ With --json it lists every turn. It exits 1 if any failed, or was gone by then.`
 			} else if filter.Build == "" && filter.SinceMs == 0 {
 				return usagef("say which refusals were wrong, with --build or --since; `keelhaul history` shows each turn's build")
 			}
-			plan, err := planRedo(cmd.Context(), c, api.TurnSearch{Type: args[0], TurnFilter: filter}, except)
+			plan, err := planRedo(cmd.Context(), conn, api.TurnSearch{Type: args[0], TurnFilter: filter}, except)
 			if err != nil {
 				return err
 			}
 			if !dryRun && plan.count(toRedo) > 0 {
-				if err := plan.confirm(cmd.Context(), c, yes); err != nil {
+				if err := plan.confirm(cmd.Context(), term, yes); err != nil {
 					return err
 				}
-				err = plan.carryOut(cmd.Context(), c)
+				err = plan.carryOut(cmd.Context(), conn)
 			}
-			return errors.Join(c.print(plan, plan.write), err)
+			return errors.Join(term.print(plan, plan.write), err)
 		},
 	}
 	flags.addTo(cmd, false)
@@ -102,14 +102,14 @@ type redoPlan struct {
 	Turns []refusedTurn `json:"turns"`
 }
 
-func planRedo(ctx context.Context, c *cli, search api.TurnSearch, exceptFile string) (*redoPlan, error) {
+func planRedo(ctx context.Context, conn *connection, search api.TurnSearch, exceptFile string) (*redoPlan, error) {
 	except, err := readExceptions(exceptFile)
 	if err != nil {
 		return nil, err
 	}
 	plan, done := &redoPlan{Turns: []refusedTurn{}}, map[api.Redo]bool{}
 	search.Outcome, search.Redos = api.Refused, true
-	err = searchTurns(ctx, c, search, func(t *api.FoundTurn) error {
+	err = searchTurns(ctx, conn, search, func(t *api.FoundTurn) error {
 		actor := ident.Actor{Type: t.Type, Key: t.Key}.String()
 		if t.RedoOf != 0 {
 			done[api.Redo{Actor: actor, Position: t.RedoOf}] = true
@@ -166,22 +166,22 @@ func (p *redoPlan) count(state string) (n int) {
 	return n
 }
 
-func (p *redoPlan) confirm(ctx context.Context, c *cli, yes bool) error {
+func (p *redoPlan) confirm(ctx context.Context, term *terminal, yes bool) error {
 	if yes {
 		return nil
 	}
-	if err := program.Print(c.log, false, p, p.write); err != nil {
+	if err := program.Print(term.log, false, p, p.write); err != nil {
 		return err
 	}
-	fmt.Fprintf(c.log, "To redo %s, type yes: ", count(p.count(toRedo), "message"))
-	if !strings.EqualFold(c.readLine(ctx), "yes") {
+	fmt.Fprintf(term.log, "To redo %s, type yes: ", count(p.count(toRedo), "message"))
+	if !strings.EqualFold(term.readLine(ctx), "yes") {
 		return errors.New("not confirmed; nothing was redone")
 	}
 	return nil
 }
 
 // carryOut redoes each actor's turns in their order. It stops at the first that gets no answer in time.
-func (p *redoPlan) carryOut(ctx context.Context, c *cli) error {
+func (p *redoPlan) carryOut(ctx context.Context, conn *connection) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(redoAtOnce)
 	for rest := p.Turns; len(rest) > 0 && ctx.Err() == nil; {
@@ -191,7 +191,7 @@ func (p *redoPlan) carryOut(ctx context.Context, c *cli) error {
 		}
 		own := rest[:n]
 		rest = rest[n:]
-		group.Go(func() error { return redoInOrder(ctx, c, own) })
+		group.Go(func() error { return redoInOrder(ctx, conn, own) })
 	}
 	err := group.Wait()
 	if left := p.count(toRedo); left > 0 {
@@ -203,7 +203,7 @@ func (p *redoPlan) carryOut(ctx context.Context, c *cli) error {
 }
 
 // redoInOrder gives up an actor's later turns after one whose handler has failed, so that a later run still has their order.
-func redoInOrder(ctx context.Context, c *cli, turns []refusedTurn) error {
+func redoInOrder(ctx context.Context, conn *connection, turns []refusedTurn) error {
 	blocked := false
 	for i := range turns {
 		t := &turns[i]
@@ -214,7 +214,7 @@ func redoInOrder(ctx context.Context, c *cli, turns []refusedTurn) error {
 			continue
 		}
 		var answer api.Redone
-		err := c.insist(ctx, func(time.Time) error { return c.call(ctx, http.MethodPost, "/v1/redo", t.Redo, &answer) })
+		err := conn.insist(ctx, func(time.Time) error { return conn.call(ctx, http.MethodPost, "/v1/redo", t.Redo, &answer) })
 		problem, _ := errors.AsType[*api.Error](err)
 		switch {
 		case err == nil && answer.Duplicate:

@@ -21,14 +21,14 @@ import (
 // headStart is how long one --url node may stay silent before a read is put to the next as well.
 const headStart = time.Second
 
-// askAgainAfter is the pause between the rounds of [cli.get].
+// askAgainAfter is the pause between the rounds of [connection.get].
 const askAgainAfter = 500 * time.Millisecond
 
 // call makes a request of the first --url node that answers. It sends in as
 // JSON unless that is nil, and decodes the answer into out unless that is nil.
 // A refusal is an *api.Error. Each node has --timeout to answer, unless ctx has
 // a deadline of its own.
-func (c *cli) call(ctx context.Context, method, path string, in, out any) error {
+func (c *connection) call(ctx context.Context, method, path string, in, out any) error {
 	if method == http.MethodGet {
 		return c.read(ctx, path, out, headStart)
 	}
@@ -55,13 +55,13 @@ func (c *cli) call(ctx context.Context, method, path string, in, out any) error 
 
 // get reads a document that the shards must give, and asks again for up to --timeout while nodes say that they cannot.
 // If none has answered this command at all it fails at once, since the address is most likely wrong.
-func (c *cli) get(ctx context.Context, path string, out any) error {
+func (c *connection) get(ctx context.Context, path string, out any) error {
 	return c.insist(ctx, func(giveUp time.Time) error { return c.readBy(ctx, giveUp, path, out, headStart) })
 }
 
 // awaitNode waits for up to --timeout until a node answers, and leaves the rest of that time to the command.
 // It says at once that none does, since the address may be wrong.
-func (c *cli) awaitNode(ctx context.Context) error {
+func (c *connection) awaitNode(ctx context.Context, log io.Writer) error {
 	giveUp := time.Now().Add(c.timeout)
 	for first := true; ; first = false {
 		err := c.readBy(ctx, giveUp, "/healthz", nil, 0)
@@ -73,7 +73,7 @@ func (c *cli) awaitNode(ctx context.Context) error {
 			return err
 		}
 		if first {
-			fmt.Fprintf(c.log, "No node answers at %s yet; trying for up to %v.\n", strings.Join(c.urls, ", "), c.timeout)
+			fmt.Fprintf(log, "No node answers at %s yet; trying for up to %v.\n", strings.Join(c.urls, ", "), c.timeout)
 		}
 		if !wake.After(ctx, askAgainAfter) {
 			return err
@@ -81,8 +81,8 @@ func (c *cli) awaitNode(ctx context.Context) error {
 	}
 }
 
-// insist is the patience of [cli.get], for any request that may be made twice.
-func (c *cli) insist(ctx context.Context, try func(giveUp time.Time) error) error {
+// insist is the patience of [connection.get], for any request that may be made twice.
+func (c *connection) insist(ctx context.Context, try func(giveUp time.Time) error) error {
 	var said error
 	for giveUp := time.Now().Add(c.timeout); ; {
 		err := try(giveUp)
@@ -99,12 +99,12 @@ func (c *cli) insist(ctx context.Context, try func(giveUp time.Time) error) erro
 
 // read gets a document from the first --url node that has it. It turns to the next when one fails in a way
 // that another might not, or has been silent for its head start. The silent one may still be the first.
-func (c *cli) read(ctx context.Context, path string, out any, headStart time.Duration) error {
+func (c *connection) read(ctx context.Context, path string, out any, headStart time.Duration) error {
 	return c.readBy(ctx, time.Time{}, path, out, headStart)
 }
 
-// readBy is [cli.read] with a time by which an answer must have begun.
-func (c *cli) readBy(ctx context.Context, giveUp time.Time, path string, out any, headStart time.Duration) error {
+// readBy is [connection.read] with a time by which an answer must have begun.
+func (c *connection) readBy(ctx context.Context, giveUp time.Time, path string, out any, headStart time.Duration) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	arriving := make(chan struct{}, 1)
@@ -180,11 +180,11 @@ func (c *cli) readBy(ctx context.Context, giveUp time.Time, path string, out any
 	return failure
 }
 
-func (c *cli) callNode(ctx context.Context, method, base, path string, body []byte, out any) error {
+func (c *connection) callNode(ctx context.Context, method, base, path string, body []byte, out any) error {
 	return c.callWatched(ctx, arrival{}, method, base, path, body, out)
 }
 
-func (c *cli) callWatched(ctx context.Context, watch arrival, method, base, path string, body []byte, out any) error {
+func (c *connection) callWatched(ctx context.Context, watch arrival, method, base, path string, body []byte, out any) error {
 	ctx, arrived, stop := watch.limit(ctx, c.timeout)
 	defer stop()
 	req, err := http.NewRequestWithContext(ctx, method, base+path, bytes.NewReader(body))

@@ -25,10 +25,10 @@ func TestBugRestoreAgainStillWaitsForItsFirstURL(t *testing.T) {
 		}
 		saying(200, view)(w, r)
 	})
-	c := &cli{urls: []string{first, second}, http: http.DefaultClient, timeout: time.Minute, log: io.Discard}
+	c := &connection{urls: []string{first, second}, http: http.DefaultClient, timeout: time.Minute}
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
-	err := c.foundUnlessRestoring(ctx, api.Init{Nodes: 3, Restore: &api.Restore{}})
+	err := foundUnlessRestoring(ctx, c, io.Discard, api.Init{Nodes: 3, Restore: &api.Restore{}})
 	if !api.HasCode(err, api.CodeAlreadyInitialized) {
 		t.Errorf("got %v, and not that the cluster is founded", err)
 	}
@@ -38,10 +38,10 @@ func TestBugRestoreAgainStillWaitsForItsFirstURL(t *testing.T) {
 func TestBugRestoreAgainWaitsForItsFirstURL(t *testing.T) {
 	first := scripted(t, func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) })
 	second := scripted(t, saying(200, `{"id": "c1", "node": "n2", "in_majority": true, "initialized": true, "restoring": true}`))
-	c := &cli{urls: []string{first, second}, http: http.DefaultClient, timeout: time.Minute, log: io.Discard}
+	c := &connection{urls: []string{first, second}, http: http.DefaultClient, timeout: time.Minute}
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
-	if err := c.foundUnlessRestoring(ctx, api.Init{Nodes: 3}); err != nil {
+	if err := foundUnlessRestoring(ctx, c, io.Discard, api.Init{Nodes: 3}); err != nil {
 		t.Error(err)
 	}
 }

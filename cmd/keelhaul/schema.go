@@ -14,7 +14,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/values/gate"
 )
 
-func (c *cli) schemaCommand() *cobra.Command {
+func schemaCommand(conn *connection, term *terminal) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "schema",
 		Short: "List or retire the schemas that releases were admitted with",
@@ -24,21 +24,21 @@ of each body and reply of clients, and refuses a release that would give another
 meaning to what that leaves out. To ask before a deploy, run the program's own
 "schema check".`,
 	}
-	cmd.AddCommand(c.schemaListCommand(), c.schemaForgetCommand())
+	cmd.AddCommand(schemaListCommand(conn, term), schemaForgetCommand(conn, term))
 	return cmd
 }
 
-func (c *cli) schemaListCommand() *cobra.Command {
+func schemaListCommand(conn *connection, term *terminal) *cobra.Command {
 	return &cobra.Command{
 		Use:   "list",
 		Short: "Show the recorded schemas. With --json, print a file for `schema check --file`",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			record, err := c.schemas(cmd.Context(), http.MethodGet, "/v1/schemas", nil)
+			record, err := schemas(cmd.Context(), conn, http.MethodGet, "/v1/schemas", nil)
 			if err != nil {
 				return err
 			}
-			return c.print(record, func(w io.Writer) {
+			return term.print(record, func(w io.Writer) {
 				row(w, "SCHEMA", "FIRST BUILD", "FIELDS")
 				for _, e := range record.Schemas {
 					if !e.ReadOnly {
@@ -56,7 +56,7 @@ func (c *cli) schemaListCommand() *cobra.Command {
 // returnsWithin is how long a running node takes to put a schema of its own back.
 const returnsWithin = time.Second
 
-func (c *cli) schemaForgetCommand() *cobra.Command {
+func schemaForgetCommand(conn *connection, term *terminal) *cobra.Command {
 	var request api.Forget
 	cmd := &cobra.Command{
 		Use:   "forget SCHEMA",
@@ -72,26 +72,26 @@ one only if no client has it, and no id of its time will be sent again.`,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			ctx := cmd.Context()
 			request.Schema = args[0]
-			if _, err := c.schemas(ctx, http.MethodPost, "/v1/schemas/forget", request); err != nil {
+			if _, err := schemas(ctx, conn, http.MethodPost, "/v1/schemas/forget", request); err != nil {
 				return err
 			}
 			wake.After(ctx, returnsWithin)
-			record, err := c.schemas(ctx, http.MethodGet, "/v1/schemas", nil)
+			record, err := schemas(ctx, conn, http.MethodGet, "/v1/schemas", nil)
 			if err != nil {
 				return err
 			} else if build, has := record.BuildOf(request.Schema); has {
 				return fmt.Errorf("a node with build %s still writes %s, and has recorded it again; finish the deploy first", build, request.Schema)
 			}
-			return c.print(map[string]string{"forgotten": request.Schema}, func(w io.Writer) { fmt.Fprintf(w, "Forgot %s.\n", request.Schema) })
+			return term.print(map[string]string{"forgotten": request.Schema}, func(w io.Writer) { fmt.Fprintf(w, "Forgot %s.\n", request.Schema) })
 		},
 	}
 	cmd.Flags().BoolVar(&request.Force, "force", false, "retire it although stored values have it")
 	return cmd
 }
 
-func (c *cli) schemas(ctx context.Context, method, path string, request any) (record gate.Record, err error) {
-	ctx, cancel := context.WithTimeout(ctx, c.timeout)
+func schemas(ctx context.Context, conn *connection, method, path string, request any) (record gate.Record, err error) {
+	ctx, cancel := context.WithTimeout(ctx, conn.timeout)
 	defer cancel()
-	err = c.call(ctx, method, path, request, &record)
+	err = conn.call(ctx, method, path, request, &record)
 	return record, err
 }

@@ -59,8 +59,8 @@ func TestBugSendPassesItsProxyBy(t *testing.T) {
 	must.Do(t, err)
 	for _, line := range []string{"send shipment/a payment", "get shipment/a"} {
 		var log strings.Builder
-		c := &cli{out: io.Discard, log: &log, proxy: http.ProxyURL(proxy)}
-		if code := c.run(t.Context(), strings.Fields(line+" --url http://127.0.0.1:1")); code != exitOK {
+		conn, term := &connection{proxy: http.ProxyURL(proxy)}, &terminal{out: io.Discard, log: &log}
+		if code := run(t.Context(), conn, term, strings.Fields(line+" --url http://127.0.0.1:1")); code != exitOK {
 			t.Errorf("%s exited %d: %s", line, code, &log)
 		}
 	}
@@ -72,8 +72,8 @@ func TestBugSendWaitsForInputAfterASignal(t *testing.T) {
 		defer silent.Close()
 		ctx, interrupt := context.WithCancel(t.Context())
 		interrupt()
-		c := &cli{in: in, out: io.Discard, log: io.Discard}
-		if code := c.run(ctx, []string{"send", "shipment/a", "payment", "-"}); code != exitUnavailable {
+		term := &terminal{in: in, out: io.Discard, log: io.Discard}
+		if code := run(ctx, new(connection), term, []string{"send", "shipment/a", "payment", "-"}); code != exitUnavailable {
 			t.Errorf("it exited with %d", code)
 		}
 	})

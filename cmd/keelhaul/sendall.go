@@ -13,7 +13,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/ops/bulk"
 )
 
-func (c *cli) sendAllCommand() *cobra.Command {
+func sendAllCommand(conn *connection, term *terminal) *cobra.Command {
 	var id, prefix string
 	cmd := &cobra.Command{
 		Use:   "send-all TYPE MESSAGE [BODY] --id ID",
@@ -24,7 +24,7 @@ with the same --id: no actor takes it twice, but those that are new by then get 
 		Example: `  keelhaul send-all shipment carrier_event '{"code": "rerouted"}' --id suez-1 --rate 5000`,
 		Args:    cobra.RangeArgs(2, 3),
 	}
-	j := c.newSendingJob(cmd)
+	j := newSendingJob(conn, term, cmd)
 	j.anyOrder, j.ifState = true, true // the list may be old by the time that a message arrives
 	cmd.Flags().StringVar(&id, "id", "", "the message's id, at every actor")
 	cmd.Flags().StringVar(&prefix, "prefix", "", "only to those whose keys begin with this")
@@ -39,14 +39,14 @@ with the same --id: no actor takes it twice, but those that are new by then get 
 		case args[1] == api.EraseMessage:
 			return usagef("use keelhaul erase")
 		}
-		body, err := c.readBody(ctx, args[2:])
+		body, err := readBody(ctx, term, args[2:])
 		if err != nil {
 			return err
-		} else if err := c.get(ctx, api.WebhookPath(args[0], args[1]), nil); err != nil { // once, rather than for every actor
+		} else if err := conn.get(ctx, api.WebhookPath(args[0], args[1]), nil); err != nil { // once, rather than for every actor
 			return err
 		}
 		var cluster api.Cluster
-		if err := c.get(ctx, "/v1/cluster", &cluster); err != nil {
+		if err := conn.get(ctx, "/v1/cluster", &cluster); err != nil {
 			return err
 		} else if cluster.Version == 0 {
 			return api.Errorf(api.CodeUnavailable, "the node does not know its cluster's version yet")
@@ -62,7 +62,7 @@ with the same --id: no actor takes it twice, but those that are new by then get 
 func (j *bulkJob) toEach(ctx context.Context, prefix string, m client.Message) bulk.Items {
 	return func(yield func(bulk.Item, error) bool) {
 		for after, more := "", true; more; more = after != "" {
-			page, err := j.listPage(ctx, m.Type, prefix, after, api.MaxListed)
+			page, err := listPage(ctx, j.conn, m.Type, prefix, after, api.MaxListed)
 			if err != nil {
 				yield(bulk.Item{}, err)
 				return
@@ -78,8 +78,8 @@ func (j *bulkJob) toEach(ctx context.Context, prefix string, m client.Message) b
 	}
 }
 
-func (c *cli) listPage(ctx context.Context, actorType, prefix, after string, limit int) (page api.ActorList, err error) {
-	err = c.get(ctx, fmt.Sprintf("/v1/actors/%s?prefix=%s&after=%s&limit=%d", url.PathEscape(actorType), url.QueryEscape(prefix), url.QueryEscape(after), limit), &page)
+func listPage(ctx context.Context, conn *connection, actorType, prefix, after string, limit int) (page api.ActorList, err error) {
+	err = conn.get(ctx, fmt.Sprintf("/v1/actors/%s?prefix=%s&after=%s&limit=%d", url.PathEscape(actorType), url.QueryEscape(prefix), url.QueryEscape(after), limit), &page)
 	page.Actors = page.Within(prefix)
 	return page, err
 }

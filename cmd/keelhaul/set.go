@@ -17,9 +17,9 @@ const neverRestoredUsage = "no data folder is ever put back from a copy or a sna
 // withdrawalVersion is spoken by the nodes that confirm a withdrawal only once every member has saved it.
 const withdrawalVersion = 12
 
-func (c *cli) setCommand() *cobra.Command {
+func setCommand(conn *connection, term *terminal) *cobra.Command {
 	cmd := &cobra.Command{Use: "set", Short: "Change a setting of the cluster"}
-	cmd.AddCommand(setRetentionCommand(c))
+	cmd.AddCommand(setRetentionCommand(conn, term))
 	cmd.AddCommand(&cobra.Command{
 		Use:   "disks-never-restored true|false",
 		Short: "State that " + neverRestoredUsage,
@@ -38,15 +38,15 @@ acknowledged messages may be lost. Set it to false before you put one back.`,
 			}
 			var cluster api.Cluster
 			set := func(time.Time) error {
-				return c.call(cmd.Context(), http.MethodPost, "/v1/cluster/settings", api.Settings{DisksNeverRestored: &never}, &cluster)
+				return conn.call(cmd.Context(), http.MethodPost, "/v1/cluster/settings", api.Settings{DisksNeverRestored: &never}, &cluster)
 			}
-			if err := c.insist(cmd.Context(), set); err != nil {
+			if err := conn.insist(cmd.Context(), set); err != nil {
 				return err
 			} else if !never && !viewerSpeaks(cluster, withdrawalVersion) {
 				return fmt.Errorf("the change is recorded, but node %s runs an earlier release, and cannot say whether every member has saved it: "+
 					"run this again with an upgraded node as --url, and put no folder back until it has succeeded", cluster.Node)
 			}
-			return c.print(cluster, func(w io.Writer) { fmt.Fprintf(w, "disks-never-restored is %v.\n", cluster.DisksNeverRestored) })
+			return term.print(cluster, func(w io.Writer) { fmt.Fprintf(w, "disks-never-restored is %v.\n", cluster.DisksNeverRestored) })
 		},
 	})
 	return cmd

@@ -19,7 +19,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/ops/backup"
 )
 
-func (c *cli) standbyCommand() *cobra.Command {
+func standbyCommand(conn *connection, term *terminal) *cobra.Command {
 	var shape api.Init
 	var delay, wait time.Duration
 	cmd := &cobra.Command{
@@ -43,7 +43,7 @@ a mistake. A promotion to the newest cut must then first apply that much.`,
 	flags.DurationVar(&delay, "delay", 0, "how old a cut must be to be applied")
 	flags.DurationVar(&wait, "wait", 10*time.Minute, "how long to wait for the nodes, and then for their first cut")
 	_ = cmd.MarkFlagRequired("nodes")
-	cmd.AddCommand(c.standbyStatusCommand())
+	cmd.AddCommand(standbyStatusCommand(conn, term))
 	return onArchive(cmd, func(ctx context.Context, a *archive.Archive, args []string) error {
 		if shape.Nodes < 1 || delay < 0 {
 			return usagef("--nodes must be at least 1, and --delay cannot be negative")
@@ -58,26 +58,26 @@ a mistake. A promotion to the newest cut must then first apply that much.`,
 		}
 		ctx, cancel := context.WithTimeout(ctx, wait)
 		defer cancel()
-		if err := c.foundStandby(ctx, request); err != nil {
+		if err := foundStandby(ctx, conn, term.log, request); err != nil {
 			return err
 		}
-		s, err := c.awaitStandby(ctx, func(s api.StandbyStatus) bool {
+		s, err := awaitStandby(ctx, conn, term.log, func(s api.StandbyStatus) bool {
 			return s.State != api.StandbyAsking && (s.AppliedMs != 0 || s.DelayMs > 0 && s.NewestCut.FromMs != 0)
 		})
 		if err != nil {
 			return fmt.Errorf("the standby is founded, and goes on by itself, but %w", err)
 		}
-		return c.print(s, func(w io.Writer) { showStandby(w, s) })
+		return term.print(s, func(w io.Writer) { showStandby(w, s) })
 	})
 }
 
 // foundStandby also succeeds if an earlier run has.
-func (c *cli) foundStandby(ctx context.Context, request api.Init) error {
-	err := c.foundUnlessRestoring(ctx, request)
+func foundStandby(ctx context.Context, conn *connection, log io.Writer, request api.Init) error {
+	err := foundUnlessRestoring(ctx, conn, log, request)
 	if err != nil && !api.HasCode(err, api.CodeAlreadyInitialized) {
 		return err
 	}
-	s, err := c.askStandby(ctx)
+	s, err := askStandby(ctx, conn)
 	if err != nil && !api.HasCode(err, api.CodeConflict) {
 		return err
 	}
@@ -89,17 +89,17 @@ func (c *cli) foundStandby(ctx context.Context, request api.Init) error {
 	return nil
 }
 
-func (c *cli) askStandby(ctx context.Context) (s api.StandbyStatus, err error) {
-	err = c.insist(ctx, func(time.Time) error { return c.call(ctx, http.MethodGet, "/v1/standby", nil, &s) })
+func askStandby(ctx context.Context, conn *connection) (s api.StandbyStatus, err error) {
+	err = conn.insist(ctx, func(time.Time) error { return conn.call(ctx, http.MethodGet, "/v1/standby", nil, &s) })
 	return s, err
 }
 
 // awaitStandby says what it waits for every few seconds. It outlasts the standby's own failovers.
-func (c *cli) awaitStandby(ctx context.Context, done func(api.StandbyStatus) bool) (api.StandbyStatus, error) {
+func awaitStandby(ctx context.Context, conn *connection, log io.Writer, done func(api.StandbyStatus) bool) (api.StandbyStatus, error) {
 	const sayEvery = 3 * time.Second
 	waiting := "an answer"
 	for said := time.Now(); ; {
-		s, err := c.askStandby(ctx)
+		s, err := askStandby(ctx, conn)
 		switch {
 		case err == nil && done(s), err != nil && !transient(err) && ctx.Err() == nil:
 			return s, err
@@ -117,7 +117,7 @@ func (c *cli) awaitStandby(ctx context.Context, done func(api.StandbyStatus) boo
 			waiting = fmt.Sprintf("an answer (%v)", err)
 		}
 		if time.Since(said) >= sayEvery {
-			fmt.Fprintln(c.log, "Waiting for", waiting)
+			fmt.Fprintln(log, "Waiting for", waiting)
 			said = time.Now()
 		}
 		if !wake.After(ctx, initPoll) {
@@ -126,18 +126,18 @@ func (c *cli) awaitStandby(ctx context.Context, done func(api.StandbyStatus) boo
 	}
 }
 
-func (c *cli) standbyStatusCommand() *cobra.Command {
+func standbyStatusCommand(conn *connection, term *terminal) *cobra.Command {
 	return &cobra.Command{
 		Use:   "status",
 		Short: "Show how far a standby has come, and what a promotion would lose",
 		Long:  "Status asks the standby's nodes. Ages are by this machine's clock.",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			s, err := c.askStandby(cmd.Context())
+			s, err := askStandby(cmd.Context(), conn)
 			if err != nil {
 				return err
 			}
-			return c.print(s, func(w io.Writer) { showStandby(w, s) })
+			return term.print(s, func(w io.Writer) { showStandby(w, s) })
 		},
 	}
 }
@@ -170,7 +170,7 @@ func showStandby(w io.Writer, s api.StandbyStatus) {
 	}
 }
 
-func (c *cli) promoteCommand() *cobra.Command {
+func promoteCommand(conn *connection, term *terminal) *cobra.Command {
 	var request api.Promote
 	var cut cutFlags
 	var wait time.Duration
@@ -199,41 +199,41 @@ say so with --primary-is-down. Without that, promote only shows what it would lo
 		if !cut.at.IsZero() && !cut.at.Equal(archive.Latest) {
 			request.AtMs = max(cut.at.UnixMilli(), 1)
 		}
-		s, err := c.askStandby(cmd.Context())
+		s, err := askStandby(cmd.Context(), conn)
 		if err != nil {
 			return err
 		}
 		if s.State != api.StandbyPromoted {
 			request.Replaces = cmp.Or(request.Replaces, s.Primary) // so that this run may repeat its request
-			table := tabwriter.NewWriter(c.log, 0, 0, 2, ' ', 0)
+			table := tabwriter.NewWriter(term.log, 0, 0, 2, ' ', 0)
 			showStandby(table, s)
 			_ = table.Flush() // as with any other line of the log
 		}
 		if !request.PrimaryIsDown {
 			return usagef("nothing was done; stop every node of the primary, and then add --primary-is-down")
 		}
-		return c.promote(cmd.Context(), request, wait)
+		return promote(cmd.Context(), conn, term, request, wait)
 	}
 	return cmd
 }
 
-func (c *cli) promote(ctx context.Context, request api.Promote, wait time.Duration) error {
+func promote(ctx context.Context, conn *connection, term *terminal, request api.Promote, wait time.Duration) error {
 	began := time.Now()
 	var cut api.CutTimes
-	if err := c.insist(ctx, func(time.Time) error {
-		return c.call(ctx, http.MethodPost, "/v1/standby/promote", request, &cut)
+	if err := conn.insist(ctx, func(time.Time) error {
+		return conn.call(ctx, http.MethodPost, "/v1/standby/promote", request, &cut)
 	}); err != nil {
 		return err
 	}
-	fmt.Fprintf(c.log, "The archive is sealed. The cut has all that was acknowledged before %s.\n", stampMs(cut.FromMs))
+	fmt.Fprintf(term.log, "The archive is sealed. The cut has all that was acknowledged before %s.\n", stampMs(cut.FromMs))
 	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
 	var cluster api.Cluster
-	s, err := c.awaitStandby(ctx, func(s api.StandbyStatus) bool {
+	s, err := awaitStandby(ctx, conn, term.log, func(s api.StandbyStatus) bool {
 		if s.State != api.StandbyPromoted {
 			return false
 		}
-		view, err := c.view(ctx)
+		view, err := conn.view(ctx)
 		cluster = view
 		return err == nil && !view.Restoring && view.Waiting == ""
 	})
@@ -241,11 +241,11 @@ func (c *cli) promote(ctx context.Context, request api.Promote, wait time.Durati
 		return fmt.Errorf("the promotion goes on by itself, but %w", err)
 	}
 	if cluster.CallsHeld != "" {
-		fmt.Fprintln(c.log, heldNotice)
+		fmt.Fprintln(term.log, heldNotice)
 	}
-	fmt.Fprintf(c.log, "`keelhaul archive lost %s --at %s` lists the erasures and calls that this cluster has "+
+	fmt.Fprintf(term.log, "`keelhaul archive lost %s --at %s` lists the erasures and calls that this cluster has "+
 		"forgotten.\nStart its own archive in a new place.\n", s.Place, stampMs(cut.UntilMs))
-	return c.print(s, func(w io.Writer) {
+	return term.print(s, func(w io.Writer) {
 		fmt.Fprintf(w, "Cluster %s serves, after %v, from the cut at %s.\n", cluster.ID,
 			time.Since(began).Round(10*time.Millisecond), stampMs(cut.UntilMs))
 	})

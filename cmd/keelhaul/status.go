@@ -16,24 +16,24 @@ import (
 	"github.com/keelhaul/keelhaul/internal/ops/vitals"
 )
 
-func (c *cli) statusCommand() *cobra.Command {
+func statusCommand(conn *connection, term *terminal) *cobra.Command {
 	var check bool
 	cmd := &cobra.Command{
 		Use:   "status",
 		Short: "Show the nodes and the health of the shards, as one node sees them",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			cluster, err := c.view(cmd.Context())
+			cluster, err := conn.view(cmd.Context())
 			if err != nil {
 				return err
 			}
-			v, unheard := c.reports(cmd.Context(), &cluster)
+			v, unheard := reports(cmd.Context(), conn, &cluster)
 			var silent []string
 			if unheard == nil || check {
 				silent = unconfirmed(cluster, &v)
 			}
 			verdict := health(cluster, silent...)
-			if err := c.print(cluster, func(w io.Writer) {
+			if err := term.print(cluster, func(w io.Writer) {
 				writeStatus(w, cluster, verdict)
 				writeReports(w, cluster, &v)
 			}); err != nil {
@@ -52,7 +52,7 @@ func (c *cli) statusCommand() *cobra.Command {
 }
 
 // view fetches the --url node's view of the cluster.
-func (c *cli) view(ctx context.Context) (cluster api.Cluster, err error) {
+func (c *connection) view(ctx context.Context) (cluster api.Cluster, err error) {
 	ctx, cancel := context.WithTimeout(ctx, c.timeout)
 	defer cancel()
 	err = c.call(ctx, http.MethodGet, "/v1/cluster", nil, &cluster)
@@ -205,10 +205,10 @@ func writeStatus(w io.Writer, cluster api.Cluster, verdict string) {
 }
 
 // reports adds to a view what only the nodes themselves know. They cannot be asked with a token that may not read.
-func (c *cli) reports(ctx context.Context, cluster *api.Cluster) (v api.Vitals, err error) {
-	ctx, cancel := context.WithTimeout(ctx, c.timeout)
+func reports(ctx context.Context, conn *connection, cluster *api.Cluster) (v api.Vitals, err error) {
+	ctx, cancel := context.WithTimeout(ctx, conn.timeout)
 	defer cancel()
-	err = c.call(ctx, http.MethodGet, "/v1/cluster/vitals", nil, &v)
+	err = conn.call(ctx, http.MethodGet, "/v1/cluster/vitals", nil, &v)
 	for i, n := range cluster.Nodes {
 		if r := v.Reports[n.Name]; r != nil {
 			cluster.Nodes[i].Build = r.Build
@@ -239,7 +239,7 @@ func writeReports(w io.Writer, cluster api.Cluster, v *api.Vitals) {
 	}
 }
 
-func (c *cli) placementCommand() *cobra.Command {
+func placementCommand(conn *connection, term *terminal) *cobra.Command {
 	return &cobra.Command{
 		Use:     "placement TYPE/KEY",
 		Short:   "Show which nodes host and store an actor",
@@ -251,11 +251,11 @@ func (c *cli) placementCommand() *cobra.Command {
 				return err
 			}
 			var p api.Placement
-			if err := c.call(cmd.Context(), http.MethodGet, api.ActorPath(actor)+"/placement", nil, &p); err != nil {
+			if err := conn.call(cmd.Context(), http.MethodGet, api.ActorPath(actor)+"/placement", nil, &p); err != nil {
 				return err
 			}
-			return c.withClient(cmd.Context(), actor, func(context.Context, *client.Client, ident.Actor) error { // which checks the key
-				return c.print(p, func(w io.Writer) {
+			return conn.withClient(cmd.Context(), actor, func(context.Context, *client.Client, ident.Actor) error { // which checks the key
+				return term.print(p, func(w io.Writer) {
 					row(w, "SHARD", "HOST", "REPLICAS")
 					row(w, p.Shard, p.Host, strings.Join(p.Replicas, ", "))
 				})

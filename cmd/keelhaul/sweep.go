@@ -10,7 +10,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/api"
 )
 
-func (c *cli) sweepCommand() *cobra.Command {
+func sweepCommand(conn *connection, term *terminal) *cobra.Command {
 	var limit int
 	cmd := &cobra.Command{
 		Use:   "sweep",
@@ -25,7 +25,7 @@ program is enough. Up to 8 causes are kept for each of the 16,384 slices of acto
 				return usagef("--limit must be 1 or more")
 			}
 			var v api.Vitals
-			if err := c.get(cmd.Context(), "/v1/cluster/vitals", &v); err != nil {
+			if err := conn.get(cmd.Context(), "/v1/cluster/vitals", &v); err != nil {
 				return err
 			}
 			all := struct {
@@ -35,16 +35,16 @@ program is enough. Up to 8 causes are kept for each of the 16,384 slices of acto
 			}{v.Cluster.Initialized && !v.Cluster.Sweeping, v.Sweep(), api.Leftovers{Values: []api.Leftover{}}}
 			for more := true; more; more = all.Next != "" && len(all.Values) <= limit {
 				var page api.Leftovers
-				if err := c.get(cmd.Context(), "/v1/values/old?after="+url.QueryEscape(all.Next), &page); err != nil {
+				if err := conn.get(cmd.Context(), "/v1/values/old?after="+url.QueryEscape(all.Next), &page); err != nil {
 					return err
 				}
 				all.Values, all.Next = append(all.Values, page.Values...), page.Next
 			}
 			if all.Next = ""; len(all.Values) > limit {
 				all.Values = all.Values[:limit]
-				defer fmt.Fprintln(c.log, "There are more; raise --limit to see them.")
+				defer fmt.Fprintln(term.log, "There are more; raise --limit to see them.")
 			}
-			return c.print(all, func(w io.Writer) {
+			return term.print(all, func(w io.Writer) {
 				fmt.Fprintln(w, describeSweep(!all.Ended, all.SweepReport))
 				if len(all.Values) > 0 {
 					fmt.Fprintln(w)

@@ -16,21 +16,21 @@ import (
 
 const copyTokens = "It takes effect once tokens.json is on the nodes; 'keelhaul keys check' tells."
 
-func (c *cli) tokenCommand() *cobra.Command {
+func tokenCommand(term *terminal) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "token",
 		Short: "Add, list and revoke the API's tokens",
 		Long: `These commands change only tokens.json in a folder of keys on this machine. You
 copy it to each node, which takes it up within a second. See docs/security.md.`,
 	}
-	for _, sub := range []*cobra.Command{c.addTokenCommand(), c.listTokensCommand(), c.revokeTokenCommand()} {
+	for _, sub := range []*cobra.Command{addTokenCommand(term), listTokensCommand(term), revokeTokenCommand(term)} {
 		sub.ValidArgsFunction = completeFolder
 		cmd.AddCommand(sub)
 	}
 	return cmd
 }
 
-func (c *cli) addTokenCommand() *cobra.Command {
+func addTokenCommand(term *terminal) *cobra.Command {
 	var roles, types, messages, prefixes []string
 	var life time.Duration
 	cmd := &cobra.Command{
@@ -58,8 +58,8 @@ func (c *cli) addTokenCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			fmt.Fprintln(c.log, "Added", grant.Name+".", copyTokens)
-			return c.print(map[string]string{"name": grant.Name, "token": token}, func(w io.Writer) { fmt.Fprintln(w, token) })
+			fmt.Fprintln(term.log, "Added", grant.Name+".", copyTokens)
+			return term.print(map[string]string{"name": grant.Name, "token": token}, func(w io.Writer) { fmt.Fprintln(w, token) })
 		},
 	}
 	cmd.Flags().StringSliceVar(&roles, "role", nil, "read, send, erase, metrics, several with commas, or admin")
@@ -72,7 +72,7 @@ func (c *cli) addTokenCommand() *cobra.Command {
 	return cmd
 }
 
-func (c *cli) listTokensCommand() *cobra.Command {
+func listTokensCommand(term *terminal) *cobra.Command {
 	return &cobra.Command{
 		Use:   "list DIR",
 		Short: "Show what each token may do",
@@ -82,7 +82,7 @@ func (c *cli) listTokensCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return c.print(tokens, func(w io.Writer) {
+			return term.print(tokens, func(w io.Writer) {
 				row(w, "NAME", "ROLES", "TYPES", "EXPIRES", "MESSAGES", "KEY PREFIXES")
 				for _, t := range tokens {
 					expires := "never"
@@ -102,7 +102,7 @@ func (c *cli) listTokensCommand() *cobra.Command {
 
 func orAll(limit []string) string { return cmp.Or(strings.Join(limit, " "), "all") }
 
-func (c *cli) revokeTokenCommand() *cobra.Command {
+func revokeTokenCommand(term *terminal) *cobra.Command {
 	return &cobra.Command{
 		Use:   "revoke DIR NAME",
 		Short: "Remove a token",
@@ -111,7 +111,7 @@ func (c *cli) revokeTokenCommand() *cobra.Command {
 			if err := keys.Folder(args[0]).RevokeToken(args[1]); err != nil {
 				return err
 			}
-			return c.print(map[string]string{"revoked": args[1]}, func(w io.Writer) { fmt.Fprintln(w, "Revoked", args[1]+".", copyTokens) })
+			return term.print(map[string]string{"revoked": args[1]}, func(w io.Writer) { fmt.Fprintln(w, "Revoked", args[1]+".", copyTokens) })
 		},
 	}
 }

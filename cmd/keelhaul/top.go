@@ -11,7 +11,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/api"
 )
 
-func topCommand(c *cli) *cobra.Command {
+func topCommand(conn *connection, term *terminal) *cobra.Command {
 	var limit int
 	cmd := &cobra.Command{
 		Use:   "top",
@@ -23,12 +23,12 @@ from when each node began to run its present build. A run is slow if it takes ov
 			if limit < 1 {
 				return usagef("--limit must be 1 or more")
 			}
-			v, err := c.examine(cmd.Context())
+			v, err := examine(cmd.Context(), conn)
 			if err != nil {
 				return err
 			}
 			top := topOf(v, limit)
-			return c.print(top, top.write)
+			return term.print(top, top.write)
 		},
 	}
 	cmd.Flags().IntVar(&limit, "limit", 10, "the most rows of each table; of actors there are never over 10")

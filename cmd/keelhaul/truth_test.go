@@ -58,7 +58,7 @@ func TestSendExitsAsRefusedOnlyIfNotApplied(t *testing.T) {
 	send := func(ctx context.Context, out io.Writer, handle http.HandlerFunc) {
 		t.Helper()
 		var log strings.Builder
-		code := (&cli{out: out, log: &log}).run(ctx, []string{"send", "shipment/a", "payment", "--json", "--url", scripted(t, handle)})
+		code := run(ctx, new(connection), &terminal{out: out, log: &log}, []string{"send", "shipment/a", "payment", "--json", "--url", scripted(t, handle)})
 		if code != exitUnavailable || !strings.Contains(log.String(), "--id") {
 			t.Errorf("it exited %d: %s", code, &log)
 		}

@@ -56,7 +56,7 @@ func parseTime(flag, text string) (ms int64, _ error) {
 	return 0, usagef("%s takes a time with its zone, such as 2027-01-31T09:00:00Z, or an age such as 90m, and not %q", flag, text)
 }
 
-func turnsCommand(c *cli) *cobra.Command {
+func turnsCommand(conn *connection, term *terminal) *cobra.Command {
 	var flags turnFlags
 	cmd := &cobra.Command{
 		Use:   "turns TYPE",
@@ -70,11 +70,11 @@ nodes do the choosing. Turns that are taken meanwhile may be left out.`,
 			if err != nil {
 				return err
 			}
-			out := bufio.NewWriter(c.out)
+			out := bufio.NewWriter(term.out)
 			lines := json.NewEncoder(out)
 			lines.SetEscapeHTML(false)
 			search := api.TurnSearch{Type: args[0], TurnFilter: filter}
-			err = searchTurns(cmd.Context(), c, search, func(t *api.FoundTurn) error { return lines.Encode(t) })
+			err = searchTurns(cmd.Context(), conn, search, func(t *api.FoundTurn) error { return lines.Encode(t) })
 			return errors.Join(err, out.Flush())
 		},
 	}
@@ -82,10 +82,10 @@ nodes do the choosing. Turns that are taken meanwhile may be left out.`,
 	return cmd
 }
 
-func searchTurns(ctx context.Context, c *cli, search api.TurnSearch, visit func(*api.FoundTurn) error) error {
+func searchTurns(ctx context.Context, conn *connection, search api.TurnSearch, visit func(*api.FoundTurn) error) error {
 	for first, after := true, ""; first || after != ""; first = false {
 		var page api.FoundTurns
-		if err := c.get(ctx, "/v1/turns?"+search.Query(after).Encode(), &page); err != nil {
+		if err := conn.get(ctx, "/v1/turns?"+search.Query(after).Encode(), &page); err != nil {
 			return err
 		}
 		for i := range page.Turns {

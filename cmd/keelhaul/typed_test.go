@@ -31,9 +31,9 @@ func TestAKeyWithAFilesLineEndIsRefused(t *testing.T) {
 	for _, line := range []string{"erase KEY --yes", "send KEY payment {}", "get KEY", "history KEY", "pending KEY", "placement KEY"} {
 		for _, key := range []string{"shipment/a\r", "shipment/a\n", "shipment/\ufeffa"} {
 			var log strings.Builder
-			command := &cli{out: &log, log: &log}
+			term := &terminal{out: &log, log: &log}
 			args := strings.Split(strings.Replace(line, "KEY", key, 1)+" --timeout 1m --url "+c.Nodes[0].URL, " ")
-			if code := command.run(t.Context(), args); code != exitUsage || !strings.Contains(log.String(), "line end") {
+			if code := run(t.Context(), new(connection), term, args); code != exitUsage || !strings.Contains(log.String(), "line end") {
 				t.Errorf("%q exited %d: %s", args, code, &log)
 			}
 		}

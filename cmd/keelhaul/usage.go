@@ -31,7 +31,7 @@ type usage struct {
 	Types  map[string]api.TypeUsage `json:"types"`
 }
 
-func usageCommand(c *cli) *cobra.Command {
+func usageCommand(conn *connection, term *terminal) *cobra.Command {
 	var exact bool
 	cmd := &cobra.Command{
 		Use:   "usage",
@@ -46,28 +46,28 @@ Of a large cluster it reads a sample of the actors, which may miss or magnify a 
 			if exact {
 				sample = 1
 			}
-			counted, err := countUsage(cmd.Context(), c, sample)
+			counted, err := countUsage(cmd.Context(), conn, sample)
 			for sample > 1 && 2*counted.sum().Rows/int64(sample) <= mostRowsCounted {
 				sample /= 2
 			}
 			if err == nil && sample < counted.Sample {
-				counted, err = countUsage(cmd.Context(), c, sample)
+				counted, err = countUsage(cmd.Context(), conn, sample)
 			}
 			if err != nil {
 				return err
 			}
-			return c.print(counted, counted.write)
+			return term.print(counted, counted.write)
 		},
 	}
 	cmd.Flags().BoolVar(&exact, "exact", false, "read every row, however many there are")
 	return cmd
 }
 
-func countUsage(ctx context.Context, c *cli, sample int) (usage, error) {
+func countUsage(ctx context.Context, conn *connection, sample int) (usage, error) {
 	all := usage{sample, map[string]api.TypeUsage{}}
 	for first, after := true, ""; first || after != ""; first = false {
 		var page api.Usage
-		if err := c.get(ctx, fmt.Sprintf("/v1/usage?sample=%d&after=%s", sample, url.QueryEscape(after)), &page); err != nil {
+		if err := conn.get(ctx, fmt.Sprintf("/v1/usage?sample=%d&after=%s", sample, url.QueryEscape(after)), &page); err != nil {
 			return all, err
 		}
 		for name, use := range page.Types {
@@ -102,7 +102,7 @@ func (u usage) write(w io.Writer) {
 	}
 }
 
-func setRetentionCommand(c *cli) *cobra.Command {
+func setRetentionCommand(conn *connection, term *terminal) *cobra.Command {
 	return &cobra.Command{
 		Use:   "retention DURATION",
 		Short: "Change how long history is kept, such as 90d or 36h",
@@ -120,12 +120,12 @@ ShortenRetention. A longer retention therefore has those erased later.`,
 			var cluster api.Cluster
 			order := api.Settings{RetentionMs: new(retention.Milliseconds())}
 			set := func(time.Time) error {
-				return c.call(cmd.Context(), http.MethodPost, "/v1/cluster/settings", order, &cluster)
+				return conn.call(cmd.Context(), http.MethodPost, "/v1/cluster/settings", order, &cluster)
 			}
-			if err := c.insist(cmd.Context(), set); err != nil {
+			if err := conn.insist(cmd.Context(), set); err != nil {
 				return err
 			}
-			return c.print(cluster, func(w io.Writer) { fmt.Fprintf(w, "The retention is %s.\n", showDays(cluster.RetentionMs)) })
+			return term.print(cluster, func(w io.Writer) { fmt.Fprintf(w, "The retention is %s.\n", showDays(cluster.RetentionMs)) })
 		},
 	}
 }

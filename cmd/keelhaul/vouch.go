@@ -13,7 +13,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/api"
 )
 
-func (c *cli) vouchCommand() *cobra.Command {
+func vouchCommand(conn *connection, term *terminal) *cobra.Command {
 	var all, yes bool
 	cmd := &cobra.Command{
 		Use:   "vouch",
@@ -31,15 +31,15 @@ of a newer disk refuses. To go back to old folders on purpose, see
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if all {
-				return c.vouchAll(cmd.Context(), api.VouchAll{Confirm: yes})
-			} else if len(c.urls) != 1 {
+				return vouchAll(cmd.Context(), conn, term, api.VouchAll{Confirm: yes})
+			} else if len(conn.urls) != 1 {
 				return usagef("vouch is for one node's disk; give just that node as --url, or pass --all")
 			}
 			var cluster api.Cluster
-			if err := c.call(cmd.Context(), http.MethodPost, "/v1/cluster/vouch", nil, &cluster); err != nil {
+			if err := conn.call(cmd.Context(), http.MethodPost, "/v1/cluster/vouch", nil, &cluster); err != nil {
 				return err
 			}
-			return c.print(cluster, func(w io.Writer) { fmt.Fprintf(w, "Node %s trusts its disk.\n", cluster.Node) })
+			return term.print(cluster, func(w io.Writer) { fmt.Fprintf(w, "Node %s trusts its disk.\n", cluster.Node) })
 		},
 	}
 	cmd.Flags().BoolVar(&all, "all", false, "vouch for every running node that waits")
@@ -47,18 +47,18 @@ of a newer disk refuses. To go back to old folders on purpose, see
 	return cmd
 }
 
-func (c *cli) vouchAll(ctx context.Context, request api.VouchAll) error {
+func vouchAll(ctx context.Context, conn *connection, term *terminal, request api.VouchAll) error {
 	var answer api.Vouchers
-	if err := c.call(ctx, http.MethodPost, "/v1/cluster/vouch-all", request, &answer); err != nil {
+	if err := conn.call(ctx, http.MethodPost, "/v1/cluster/vouch-all", request, &answer); err != nil {
 		return err
 	}
-	if err := c.print(answer, func(w io.Writer) { writeVouchers(w, answer) }); err != nil {
+	if err := term.print(answer, func(w io.Writer) { writeVouchers(w, answer) }); err != nil {
 		return err
 	}
 	refused := func(v api.Voucher) bool { return v.Refusal != "" }
 	waiting := len(slices.DeleteFunc(slices.Clone(answer.Nodes), refused))
 	switch {
-	case !request.Confirm && c.json:
+	case !request.Confirm && term.json:
 		return nil
 	case !request.Confirm && waiting > 0:
 		shown := api.VouchAll{Confirm: true}
@@ -71,11 +71,11 @@ func (c *cli) vouchAll(ctx context.Context, request api.VouchAll) error {
 			}
 			shown.Only = append(shown.Only, v.Start)
 		}
-		fmt.Fprintf(c.log, "\nIf no folder of %s was put back from a copy or a snapshot, type yes: ", count(waiting, "waiting node"))
-		if c.readLine(ctx) != "yes" {
+		fmt.Fprintf(term.log, "\nIf no folder of %s was put back from a copy or a snapshot, type yes: ", count(waiting, "waiting node"))
+		if term.readLine(ctx) != "yes" {
 			return errors.New("not confirmed; nothing was changed")
 		}
-		return c.vouchAll(ctx, shown)
+		return vouchAll(ctx, conn, term, shown)
 	case waiting < len(answer.Nodes):
 		return fmt.Errorf("could not vouch for %s", count(len(answer.Nodes)-waiting, "node"))
 	}

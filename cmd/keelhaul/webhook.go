@@ -11,13 +11,13 @@ import (
 )
 
 // addressFromBody returns the TYPE/KEY and the id of a send whose command line may name only a type.
-func (c *cli) addressFromBody(ctx context.Context, target, message, id string, body []byte) (_, _ string, err error) {
+func addressFromBody(ctx context.Context, conn *connection, target, message, id string, body []byte) (_, _ string, err error) {
 	if strings.Contains(target, "/") {
 		return target, id, nil
 	}
 	var pointers api.Webhook
 	var key string
-	if err := c.get(ctx, api.WebhookPath(target, message), &pointers); err != nil && transient(err) {
+	if err := conn.get(ctx, api.WebhookPath(target, message), &pointers); err != nil && transient(err) {
 		return "", "", err
 	} else if pointers.KeyFrom == "" {
 		return "", "", errors.Join(usagef("%q is not an actor: write TYPE/KEY, unless the message takes its key from its body", target), err)

@@ -25,8 +25,8 @@ func TestFiguresStayWithinTheirLimits(t *testing.T) {
 		name       string
 		got, limit int
 	}{
-		{"methods of the largest type, " + largest, methods, 155},
-		{"types with over 40 methods", c.typesWithOver(40), 21},
+		{"methods of the largest type, " + largest, methods, 140},
+		{"types with over 40 methods", c.typesWithOver(40), 18},
 		{"files named bug_* that are of no open bug", c.fixedBugFiles, 132},
 		{"Go files at the root", c.rootFiles, 6},
 		{"packages of test/ in the operator's command", testPackagesIn(t, "./cmd/keelhaul"), 0},
