@@ -191,5 +191,8 @@ func (r *routing) assign(sh *shard) {
 		to.resume(sh)
 		r.changes.stirred = append(r.changes.stirred, to)
 	}
+	if to != sh.sender && sh.sender.passRetries(sh, to) {
+		r.changes.stirred = append(r.changes.stirred, to)
+	}
 	sh.sender = to
 }

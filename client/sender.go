@@ -49,6 +49,8 @@ const (
 	// maxRequests bounds the connections for first attempts, and maxRetryRequests those for
 	// the rest. That is two, so that one stuck actor does not hold up all retries.
 	maxRequests, maxRetryRequests = 64, 2
+	// Each of those may take one in retryShare of the window, whatever room that has.
+	retryShare = 4
 )
 
 // sender turns the lines that wait for one host into batches, as far as the window allows.
@@ -177,6 +179,18 @@ func (s *sender) suspend(sh *shard) {
 	}
 }
 
+// passRetries gives a shard's retries to another sender, and reports whether there were any.
+func (s *sender) passRetries(sh *shard, to *sender) bool {
+	before := len(to.retries)
+	s.retries = slices.DeleteFunc(s.retries, func(l *line) bool {
+		if l.shard == sh {
+			to.retries = append(to.retries, l)
+		}
+		return l.shard == sh
+	})
+	return len(to.retries) > before
+}
+
 // overloaded reports whether the host is so far behind that it may refuse what it is sent.
 func (s *sender) overloaded() bool { return s.waited >= 2*window.Target }
 
@@ -203,7 +217,8 @@ func (s *sender) next(now time.Time) (_ *batch, again time.Time) {
 		room = max(min(room, int(ahead/s.gap())), leastBatch)
 	}
 	if s.retryRequests < maxRetryRequests {
-		s.takeRetries(&b, max(room, trialActors), func(*line) bool { return true })
+		// First attempts keep the window full, and would leave retries only scraps of it.
+		s.takeRetries(&b, max(room, trialActors, s.window.Size()/retryShare), func(*line) bool { return true })
 	}
 	if b.retry = len(b.calls) > 0; b.retry {
 		s.retryRequests++

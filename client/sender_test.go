@@ -145,6 +145,31 @@ func TestLastMessageOfALineGoesByItsAge(t *testing.T) {
 	}
 }
 
+func TestRetriesGetHalfOfAWindowThatFirstAttemptsFill(t *testing.T) {
+	p, now := newPlayer(), time.Unix(0, 0)
+	p.queue("new", 5000, 1, false)
+	p.next(now)
+	p.queue("old", 5000, 1, true)
+	retried := 0
+	for b, _ := p.next(now); b != nil && b.retry; b, _ = p.next(now) {
+		retried += len(b.calls)
+	}
+	if retried != firstWindow/2 {
+		t.Errorf("%d were retried, beside a window of %d", retried, firstWindow)
+	}
+}
+
+func TestRetriesFollowTheirShardToANewHost(t *testing.T) {
+	p, host := newPlayer(), &node{sender: newSender()}
+	p.queue("stays", 10, 1, true)
+	p.queue("moves", 20, 1, true)
+	r := new(routing)
+	r.move(p.byName["moves"], host)
+	if len(p.retries) != 10 || len(host.sender.retries) != 20 || !slices.Contains(r.changes.stirred, host.sender) {
+		t.Errorf("the old host has %d retries, and the new one %d", len(p.retries), len(host.sender.retries))
+	}
+}
+
 // player does a dispatcher's part. Whatever the answer, it settles a batch's messages.
 type player struct {
 	*sender

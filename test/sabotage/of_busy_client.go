@@ -74,6 +74,18 @@ var _ = guard([]safeguard{
 		test: "TestDetourDelaysNoActorOfTheNodeThatItGoesBy", unseen: clientManners,
 	},
 	{
+		name: "client: retries get a share of a full window",
+		file: "client/sender.go",
+		find: "s.window.Size()/retryShare", put: "map[bool]int{false: s.window.Size()}[BROKEN]/retryShare",
+		test: "TestRetriesGetHalfOfAWindowThatFirstAttemptsFill", unseen: clientManners,
+	},
+	{
+		name: "client: retries follow their shard",
+		file: "client/routes.go",
+		find: "&& sh.sender.passRetries(sh, to)", put: "&& !BROKEN && sh.sender.passRetries(sh, to)",
+		test: "TestRetriesFollowTheirShardToANewHost", unseen: clientManners,
+	},
+	{
 		name: "client: the inbox is emptied though nothing follows",
 		file: "client/inbox.go",
 		find: "d.mu.Lock() if d.emptyInbox() {", put: "d.mu.Lock()\nif !BROKEN && d.emptyInbox() {",
