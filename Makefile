@@ -102,7 +102,10 @@ SEEDS ?= 1-200 1000001-1000020 2000001-2000008 3000001-3000008 4000001-4000020 7
 sim: ## Simulate whole clusters under faults: make sim SEEDS=1-10000, or SEEDS=417 to replay one
 	go run ./test/sim/sweep $(if $(JOBS),-jobs $(JOBS)) $(SEEDS)
 
-sabotage: ## Break each safeguard in turn, and show what catches it
+clients/typescript/node_modules/zod:
+	cd clients/typescript && npm install --no-audit --no-fund
+
+sabotage: clients/typescript/node_modules/zod ## Break each safeguard in turn, and show what catches it; needs Node.js
 	go run ./test/sabotage $(if $(JOBS),-jobs $(JOBS))
 
 bugs: out/kafka ## Run the tests of the open bugs, which are expected to fail; needs Maven, and some need root

@@ -69,7 +69,7 @@ a crash, or with an empty or outdated data folder, use the same command line.`,
 	flags.Var((*process.ByteSize)(&n.Memory), "memory", "the budget for caches and queues; the default follows the machine")
 	flags.DurationVar(&n.RepairAfter, "repair-after", directory.DefaultRepairAfter, "how long a node stays dead before its replicas are rebuilt elsewhere")
 	flags.DurationVar(&n.TurnTimeout, "turn-timeout", 0, "how long a handler may run (default 2s)")
-	flags.StringVar(&n.Worker, "worker", "", "the `command` of a program with actors in Python, such as \"python app.py\"")
+	flags.StringVar(&n.Worker, "worker", "", "the `command` of a program with actors, such as \"python app.py\" or \"node app.js\"")
 	flags.IntVar(&n.Workers, "workers", 0, "how many of those take turns at once (default: one for each four cores, up to 8)")
 	flags.Var((*process.ByteSize)(&n.WorkerMemory), "worker-memory", "above this a worker is replaced, and at twice this killed")
 	flags.Lookup("worker-memory").DefValue = new(process.ByteSize(worker.DefaultMemory)).String()

@@ -1,4 +1,4 @@
-// Keelhaul-node is a node that has no actors of its own, for those that are written in Python.
+// Keelhaul-node is a node that has no actors of its own, for those that are written in Python or TypeScript.
 //
 //	keelhaul-node dev app.py                           a cluster on this machine
 //	keelhaul-node serve --worker "python app.py" ...   one node of a real one

@@ -419,6 +419,7 @@ Where the runtime had guessed, it now records the missing fact, has the user sta
 - [525](525-trying-the-standby.md) Trying the standby on real processes.
 - [530](530-go-in-workers-after-a-crash.md) Go in workers after a crash.
 - [535](535-a-trial-and-review-of-workers.md) A trial and review of workers after a crash.
+- [538](538-actors-in-typescript.md) Actors in TypeScript.
 - [540](540-settling-the-books-for-every-loss.md) The books are settled only by a word that covers every loss.
 - [541](541-an-omitted-enum-needs-a-recorded-writer.md) An omitted enum is read only from a recorded writer.
 - [542](542-a-checksum-in-the-memtable.md) A checksum in the memtable, and what no check can do.
@@ -431,5 +432,7 @@ Where the runtime had guessed, it now records the missing fact, has the user sta
 - [561](561-a-reply-is-judged-by-its-own-host.md) An omitted enum is judged by the host that wrote the reply.
 - [562](562-a-crowd-waits-for-its-own-process.md) A crowd of watches waits for its own process.
 - [563](563-two-losses-that-stay-open.md) Two losses that have neither a fix nor a proof.
+- [590](590-what-javascript-loses-in-silence.md) What JavaScript loses in silence.
+- [591](591-workers-that-cannot-fork.md) Workers that cannot fork.
 - [595](595-a-newcomers-first-ten-minutes.md) A newcomer's first ten minutes.
 - [596](596-the-first-target-on-this-engine.md) The first target on this engine.

@@ -62,7 +62,7 @@ Scenarios: ` + strings.Join(chaos.Scenarios(), ", ") + ".",
 	flags.IntVar(&config.Rate, "rate", 200, "client jobs a second on each cluster, of about three requests each")
 	flags.StringVar(&config.Dir, "out", filepath.Join("out", "chaos"), "the folder for the report, histories and logs")
 	flags.StringVar(&config.Program, "program", "", "the nodes' program (default: the testbed beside this program, or else the parcelwise)")
-	flags.StringVar(&config.Worker, "worker", "", "the `command` of Parcelwise in Python, which keelhaul-node then runs")
+	flags.StringVar(&config.Worker, "worker", "", "the `command` of Parcelwise in Python or TypeScript, for keelhaul-node")
 	flags.BoolVar(&config.Insecure, "insecure", false, "run the nodes without TLS and tokens")
 	cmd.AddCommand(c.recordCommand(), c.recheckCommand())
 	return cmd
