@@ -159,6 +159,10 @@ func contract(j *judge) {
 // all. If it was applied all the same, once says so.
 func auth(j *judge) {
 	for _, e := range j.of[record.Trial] {
-		j.that(e.Status == record.NoAnswer || strconv.Itoa(e.Status) == e.Want || e.Want == "200" && e.Doubtful(), "not what its token earns", e)
+		// An internal message may repeat an id that an earlier release took. Only its host can tell.
+		putOff := strings.HasSuffix(e.Message, "/charge") &&
+			(e.Status == http.StatusTooManyRequests || strings.Contains(e.Detail, `"code":"minority"`))
+		earned := strconv.Itoa(e.Status) == e.Want || e.Want == "200" && e.Doubtful()
+		j.that(e.Status == record.NoAnswer || earned || putOff, "not what its token earns", e)
 	}
 }

@@ -172,10 +172,11 @@ type View struct {
 
 // Member is a node in a View.
 type Member struct {
-	Name   string `json:"name"`
-	State  string `json:"state"`
-	Behind bool   `json:"behind,omitempty"`
-	Shed   int    `json:"shed,omitempty"`
+	Name     string `json:"name"`
+	State    string `json:"state"`
+	Behind   bool   `json:"behind,omitempty"`
+	Shed     int    `json:"shed,omitempty"`
+	Replicas int    `json:"replicas,omitempty"`
 }
 
 // JSON is a document in one spelling, so that == compares meanings. It leaves out

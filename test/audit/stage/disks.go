@@ -91,7 +91,9 @@ func (f *fault) stayAway() {
 	f.during([]*node{f.victim}, nil, func() {
 		f.await("disks", "a dead node's replicas are rebuilt elsewhere", 45*time.Second, func() bool {
 			e := f.status(f.goodNode())
-			return e.View != nil && e.View.Shards.UnderReplicated == 0 &&
+			keeps := func(m record.Member) bool { return m.Name == f.victim.name && m.Replicas > 0 }
+			// With one of four dead, no further node may go. For that the count stays at 1.
+			return e.View != nil && e.View.Shards.UnderReplicated == 1 && !slices.ContainsFunc(e.View.Nodes, keeps) &&
 				!slices.ContainsFunc(shipments, func(actor string) bool { return slices.Contains(f.placeOf(actor).Replicas, f.victim.name) })
 		})
 		f.exits("truth", 1, f.goodNode(), "status", "--check")
