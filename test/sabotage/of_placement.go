@@ -128,6 +128,13 @@ var _ = guard([]safeguard{
 		unseen: "it only costs time",
 	},
 	{
+		name: "hosting: load is passed along only for a node that stands out",
+		file: "internal/cluster/placement/hosting.go",
+		find: "if usual < limit &&", put: "if BROKEN || usual < limit &&",
+		test:   "TestALargeClusterSoonStopsMovingShards",
+		unseen: "it only costs time",
+	},
+	{
 		name: "hosting: a robbed node sheds without pause",
 		file: "internal/cluster/placement/hosting.go",
 		find: "if r.samples.robbed(from.id) {", put: "if !BROKEN && r.samples.robbed(from.id) {",

@@ -263,13 +263,18 @@ type hop struct {
 }
 
 // relief searches breadth first for a node that can take load off another, and returns the last hop of the way there.
-// The nodes in between pass on about as much as they take.
+// The nodes in between pass on about as much as they take. That costs several moves, so it is only for a node that
+// stands out from the median: in a large cluster nearly every node stands out from some other within reach.
 func (r *round) relief(from *hostLoad, strictness float64) *hop {
 	load, least := from.with(0), r.nodes[len(r.nodes)-1].with(0)
 	limit := load * (1 - strictness*margin)
 	seen := map[*hostLoad]bool{from: true}
 	front := []*hop{{to: from}}
-	for hops := 0; hops < maxHops && least < limit; hops++ {
+	reach, usual := 1, r.nodes[len(r.nodes)/2].with(0)
+	if usual < limit && load-usual > strictness*fewTurns {
+		reach = maxHops
+	}
+	for hops := 0; hops < reach && least < limit; hops++ {
 		var next []*hop
 		for _, h := range front {
 			next = r.hopsAfter(h, next)

@@ -2,6 +2,8 @@ package placement
 
 import (
 	"fmt"
+	"math"
+	"math/rand/v2"
 	"slices"
 	"strconv"
 	"strings"
@@ -281,6 +283,30 @@ func TestSurvivorsShareTheLoadByCapacityWithinSeconds(t *testing.T) {
 	}
 	if moves := p.run(t, 10*time.Minute); strings.Count(moves, "\n") > 1 {
 		t.Errorf("later moves:\n%s", moves)
+	}
+}
+
+// 300 sound nodes take 80,000 turns a second on uneven keys, and the rates have the noise of random arrivals.
+func TestALargeClusterSoonStopsMovingShards(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	p := newHostingPlayer(found(t, nodes(300, 3), Charter{}), 11)
+	for rank := range 20_000 {
+		p.rates[p.table.Shards[random.IntN(len(p.table.Shards))].ID] += min(200, 5300/float64(rank+1))
+	}
+	moves := 0
+	for second := range 80 {
+		sample := p.sample()
+		for _, s := range p.table.Shards {
+			sample.Rates[s.ID] = max(0, p.rates[s.ID]+random.NormFloat64()*math.Sqrt(p.rates[s.ID]))
+		}
+		rows := p.balancer.Next(p.table, sample).Rows(p.table)
+		p.table = p.table.With(p.table.Version+1, rows)
+		if second >= 20 {
+			moves += len(rows.Shards)
+		}
+	}
+	if moves > len(p.table.Shards)/20 {
+		t.Errorf("%d of %d shards moved in the minute after the first 20 s", moves, len(p.table.Shards))
 	}
 }
 
