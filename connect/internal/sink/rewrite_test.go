@@ -50,3 +50,17 @@ func TestListSaysWhatMustBeWrittenAgain(t *testing.T) {
 		}
 	}
 }
+
+// Brokers keep these texts, so their names may never change.
+func TestDecisionsAndEntriesKeepTheirForm(t *testing.T) {
+	entry := hung{place: place{"out", 3, 70}, Part: "1/2", Producer: 4, Epoch: 5, Records: 6}
+	for want, value := range map[string]any{
+		`{"producer":4,"epoch":5,"state":"CompleteAbort","mending":"unknown"}`:                      decision{4, 5, "CompleteAbort", unknownEnd},
+		`{"topic":"out","partition":3,"offset":70,"part":"1/2","producer":4,"epoch":5,"records":6}`: entry,
+		`"1/2 hung out 3 70"`: entry.key(entry.Part),
+	} {
+		if got := must.Get(json.Marshal(value)); string(got) != want {
+			t.Errorf("got %s, want %s", got, want)
+		}
+	}
+}

@@ -230,3 +230,26 @@ func TestEntryOfTheLastReleaseIsRead(t *testing.T) {
 		t.Errorf("got %+v, want %+v", got, want)
 	}
 }
+
+// Brokers keep these texts, so their names may never change.
+func TestEntryWithEveryMemberIsReadAndWrittenTheSame(t *testing.T) {
+	const mark = `{"topic":"t","history":"h","rule":7,"trail":[[9,5]],"replay":4,"began":2`
+	const stored = mark + `,"offset":6,"rules":{"kind_from":"k","digests":{"":1}},"follows":8,` +
+		`"lineage":"one","breaks_ms":[3],"all_dated":true,"unsent":10}`
+	want := entry{
+		bookmark: bookmark{basis: basis{"t", "h", 7}, Trail: trail{{9, 5}}, Replay: 4, Began: 2},
+		Offset:   6,
+		Rules:    rules{KindFrom: "k", Digests: map[string]uint32{"": 1}},
+		Follows:  new(uint32(8)),
+		descent:  descent{Lineage: "one", BreaksMs: []int64{3}, AllDated: true},
+		Unsent:   new(int64(10)),
+	}
+	var got entry
+	must.Do(t, json.Unmarshal([]byte(stored), &got))
+	if !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v, want %+v", got, want)
+	}
+	if written, err := json.Marshal(want); err != nil || string(written) != stored || want.String() != mark+"}" {
+		t.Errorf("the entry is written as %s, and its bookmark as %s: %v", written, want.String(), err)
+	}
+}
