@@ -82,7 +82,8 @@ func TestTheKnownIssuesAreTheOpenBugs(t *testing.T) {
 func TestTheFaultModelHasTheLimits(t *testing.T) {
 	_, limits := byKind(t)
 	_, section, _ := strings.Cut(read(t, "docs/guarantees.md"), "\n## The fault model\n")
-	wantTold(t, "docs/guarantees.md", section, limits)
+	_, ofOldData, _ := strings.Cut(read(t, "docs/upgrading.md"), "\n## What older builds did not record\n")
+	wantTold(t, "docs/guarantees.md", section+ofOldData, limits)
 }
 
 func wantTold(t *testing.T, page, text string, bugs []bug) {
