@@ -176,3 +176,88 @@ func TestMailThatWasRefusedForOverloadGoesSoonAfterThatEnds(t *testing.T) {
 		w.awaitPosition("b", 100, time.Second)
 	})
 }
+
+// So many slow receivers have mail waiting that their backlogs could fill the memory for those. Mail of another kind must still go as soon as it has credit.
+func TestBugBacklogsUseUpTheirMemory(t *testing.T) {
+	burstBesideSlowReceivers(t, 2000, func(to actor.Key[diary]) note { return note{Errand: &errand{Ask: to, Within: time.Hour}} })
+}
+
+// burstBesideSlowReceivers times a burst of n notes between sound actors, while each of 280 slow ones has 50 pieces of some mail waiting.
+func burstBesideSlowReceivers(t *testing.T, n int, mailTo func(actor.Key[diary]) note) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.memory = 32 << 20
+		w.moveTo(w.Nodes[1])
+		w.intercept.Store(new(host.DeliverFunc(func(d *host.Delivery, done func(host.Receipt)) {
+			if strings.HasPrefix(d.To.Key, "slow") {
+				go func() {
+					select {
+					case <-time.After(5 * time.Second):
+					case <-t.Context().Done():
+					}
+					done(host.Receipt{Saved: 1})
+				}()
+				return
+			}
+			w.host.Load().Receive(d, func(r host.Receipt, _ error) { done(r) })
+		})))
+		burst := func(to string) time.Duration {
+			w.sendAll(n, func(i int) (string, note) {
+				return fmt.Sprint(to, i), note{Tell: actor.Key[diary](to), Then: &note{Refuse: true}}
+			})
+			saved := time.Now()
+			for w.position(to) < n && time.Since(saved) < 16*time.Second {
+				time.Sleep(10 * time.Millisecond)
+			}
+			return time.Since(saved)
+		}
+
+		alone := burst("first")
+		w.sendAll(14_000, func(i int) (string, note) {
+			return fmt.Sprint("asker", i), mailTo(actor.Key[diary](fmt.Sprint("slow", i%280)))
+		})
+		time.Sleep(6 * time.Second)
+		beside := burst("second")
+		if beside > 15*time.Second {
+			t.Errorf("a burst of mail between sound actors took %v, and %v while other mail waited for slow receivers",
+				alone.Round(time.Millisecond), beside.Round(time.Millisecond))
+		}
+	})
+}
+
+// Routes that wait, for a stranded shard or behind a parked message, leave memory for the backlogs of sound
+// mail. Without a backlog, mail that lacks credit is put off for 1.5 to 3 s, and one credit's worth goes each time.
+func TestBugStrandedMailThrottlesOthers(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		stranded, back := context.WithCancel(t.Context())
+		defer back()
+		w.intercept.Store(new(host.DeliverFunc(func(d *host.Delivery, done func(host.Receipt)) {
+			if strings.HasPrefix(d.To.Key, "stranded") {
+				done(host.Receipt{Futile: stranded})
+				return
+			}
+			w.host.Load().Receive(d, func(r host.Receipt, _ error) { done(r) })
+		})))
+		// burst has 5,000 actors each send one piece to a receiver that is well and quick.
+		burst := func(to string) time.Duration {
+			const n = 5000
+			w.sendAll(n, func(i int) (string, note) {
+				return fmt.Sprint(to, i), note{Tell: actor.Key[diary](to), Then: &note{Refuse: true}}
+			})
+			saved := time.Now()
+			for w.position(to) < n && time.Since(saved) < 5*time.Minute {
+				time.Sleep(10 * time.Millisecond)
+			}
+			return time.Since(saved)
+		}
+
+		alone := burst("first")
+		w.sendAll(13_000, func(i int) (string, note) { // another kind of mail: questions
+			return fmt.Sprint("asker", i), note{Errand: &errand{Ask: actor.Key[diary](fmt.Sprint("stranded", i)), Within: time.Hour}}
+		})
+		time.Sleep(time.Second)
+		if beside := burst("second"); beside > 15*time.Second {
+			t.Errorf("a burst of mail between sound actors took %v, and %v while mail of another kind waited for a stranded shard",
+				alone.Round(time.Millisecond), beside.Round(time.Millisecond))
+		}
+	})
+}

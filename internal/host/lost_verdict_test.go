@@ -1,6 +1,8 @@
 package host_test
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -202,4 +204,98 @@ func TestRevivedMailStaysParkedIfItsSenderHasNoNotes(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The ledger loses w and x, and later y. The shop goes back to before some of them, and then the ledger to before one release or both.
+func TestBugBothEndsForgetAListedLoss(t *testing.T) {
+	for sent := range 3 {
+		for back, lost := range []int{3, 1} {
+			t.Run(fmt.Sprintf("the shop remembers %d, and the ledger %d releases", sent, back), func(t *testing.T) {
+				inStory(t, func(s *story) {
+					s.set("a: w; b: x; c: y")
+					var senders, receivers []replica
+					for _, round := range [][]string{{"a", "b"}, {"c"}} {
+						receivers = append(receivers, s.copyOf(ledger))
+						for _, name := range round {
+							senders = append(senders, s.copyOf(shop))
+							s.play(name)
+						}
+						s.recover(receivers[len(receivers)-1])
+						s.forgotten(pb.ScanQuestion_RELEASE)
+					}
+					for range 2 {
+						s.recover(senders[sent])
+						s.forgotten(pb.ScanQuestion_RELEASE)
+						s.recover(receivers[back])
+						s.wantForgotten("with the release lost", 0, 0, lost)
+					}
+				})
+			})
+		}
+	}
+}
+
+// A release ends the sender's doubt before it hears of the skip, which the receiver then loses.
+func TestBugSkippedRepeatIsListedAsLost(t *testing.T) {
+	for doubt, again := range map[string]string{"same root": "a: y", "alike": "b: x", "untraced": "a: x", "lost at both ends": "a: x"} {
+		t.Run(doubt, func(t *testing.T) {
+			inStory(t, func(s *story) {
+				s.set("a: x")
+				sender, receiver := s.copyOf(shop), s.copyOf(ledger)
+				switch s.play("a"); doubt {
+				case "untraced":
+					s.Must(<-s.post(s.at("1"), api.EraseMessage, "erasure", struct{}{}))
+				case "lost at both ends":
+					s.recover(receiver)
+					s.forgotten(pb.ScanQuestion_RELEASE)
+				}
+				s.recover(sender)
+				s.forgotten(pb.ScanQuestion_LIST)
+				receiver = s.copyOf(ledger)
+				s.set(again)
+				s.play(again[:1])
+				s.skipParked()
+				s.forgotten(pb.ScanQuestion_FORGET)
+				time.Sleep(time.Minute)
+				s.recover(receiver)
+				s.forgotten(pb.ScanQuestion_LIST)
+				list, err := s.host.Load().Answer(t.Context(), &pb.ScanQuestion{For: pb.ScanQuestion_LIST, Cursor: journal.CursorAt(s.ranges[ledger].Start)})
+				if s.Must(err); len(list.Forgotten) != 1 || list.Forgotten[0].Pieces != 1 || list.Forgotten[0].Judged != 1 {
+					t.Errorf("the list has %v", list.Forgotten)
+				}
+			})
+		})
+	}
+}
+
+// loseBeforeTheUpgrade has the ledger list x as lost, and returns a copy of the shop from before it sent that.
+func (s *story) loseBeforeTheUpgrade() (sender replica) {
+	s.atVersion11.Store(true)
+	s.set("a: x; b: y")
+	sender, receiver := s.copyOf(shop), s.copyOf(ledger)
+	s.play("a")
+	s.recover(receiver)
+	s.wantForgotten("before the upgrade", 0, 0, 1)
+	return sender
+}
+
+// The shop is out of reach from the upgrade until its recovery, so it gives the loss no number.
+func TestBugUnnumberedLossIsAppliedAndStaysListed(t *testing.T) {
+	inStory(t, func(s *story) {
+		sender := s.loseBeforeTheUpgrade()
+		s.askHook.Store(new(func(*pb.ScanQuestion) error { return errors.New("no answer") }))
+		s.upgrade()
+		time.Sleep(time.Second)
+		s.recover(sender)
+		s.askHook.Store(nil)
+		s.play("a")
+		s.want("after the repeat", "")
+		s.wantForgotten("after the repeat", 0, 1, 1)
+		s.skipParked()
+		s.play("b")
+		s.forgotten(pb.ScanQuestion_RELEASE)
+		time.Sleep(time.Minute)
+		s.want("after the release", "y")
+		s.wantForgotten("after the release", 0, 0, 0)
+	})
 }

@@ -3,6 +3,7 @@ package journal_test
 import (
 	"context"
 	"fmt"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -180,5 +181,116 @@ func TestInheritedIdsGoWithTheOthersAfterAnEnd(t *testing.T) {
 				t.Fatalf("%s still has the receipt %v, %v", id, r, err)
 			}
 		}
+	})
+}
+
+// A gateway of cluster version 2 passed on a batch's id with its padding. The same id in a header
+// arrives without it, and must be known for a repeat after the upgrade: at once, and for good.
+func TestBugOldPaddedIDAppliesTwice(t *testing.T) {
+	padded := []string{"INV-812   ", "  INV-813", "\t INV-814 \t", "zz  top "}
+	for _, keep := range []bool{false, true} {
+		inSubworld(t, fmt.Sprint("keep=", keep), 3, func(t *testing.T, w world) {
+			a := w.activate(w.bequeath(box), box)
+			for i := range 1100 { // more than a page of the search
+				w.begin(a, &journal.Turn{Record: &pb.Record{Id: fmt.Sprint("A", i)}, KeepID: keep})
+			}
+			for _, id := range append([]string{"INV-815 x"}, padded...) {
+				w.Must(<-w.begin(a, &journal.Turn{Record: &pb.Record{Id: id}, KeepID: keep}))
+			}
+			for _, n := range w.Nodes[1:] {
+				s, _ := w.host(n, sevenEras)
+				for _, surveyed := range []bool{false, true} {
+					if surveyed {
+						go s.Maintain()
+						time.Sleep(2 * sevenEras)
+					}
+					a := w.activate(s, box)
+					for i := range 20 { // so that the filter answers for the rest
+						if r, err := a.Receipt(fmt.Sprint("INV-", 815+i)); r != nil || err != nil {
+							t.Errorf("a new id has the receipt %v, %v", r, err)
+						}
+					}
+					for i, id := range padded {
+						if r, err := a.Receipt(strings.TrimSpace(id)); r.GetPosition() != uint64(int(a.Position())-len(padded)+i+1) {
+							t.Errorf("without its padding, %q has the receipt %v, %v", id, r, err)
+						}
+					}
+				}
+			}
+		})
+	}
+}
+
+// Only a shard that may have a padded id pays for the seeks.
+func TestShardIsSearchedOnceForPaddedIDs(t *testing.T) {
+	for id, want := range map[string]pb.Padding{"zz": pb.Padding_NO_ID_PADDED, "zz ": pb.Padding_SOME_ID_PADDED} {
+		inSubworld(t, want.String(), 1, func(t *testing.T, w world) {
+			a := w.activate(w.bequeath(box), box)
+			for i := range 1100 {
+				w.begin(a, &journal.Turn{Record: &pb.Record{Id: fmt.Sprint("A", i)}})
+			}
+			w.Must(<-w.begin(a, &journal.Turn{Record: &pb.Record{Id: id}}))
+			s, _ := w.host(w.Nodes[0], sevenEras)
+			go s.Maintain()
+			time.Sleep(time.Second)
+			if s, _ = w.host(w.Nodes[0], sevenEras); s.Padding() != want {
+				t.Errorf("with the id %q, the next host is told %v", id, s.Padding())
+			}
+		})
+	}
+	inSubworld(t, "stubs", 1, func(t *testing.T, w world) {
+		a := w.activate(w.bequeath(box), box)
+		for i := range uint64(1100) { // their names end in a blank
+			w.append(a.PrepareAside(journal.PutInherited(fmt.Sprintf("\x00%015d ", i), nil)))
+		}
+		w.Must(<-w.begin(a, &journal.Turn{Record: &pb.Record{Id: "zz"}}))
+		s, _ := w.host(w.Nodes[0], sevenEras)
+		go s.Maintain()
+		time.Sleep(time.Second)
+		if s.Padding() != pb.Padding_NO_ID_PADDED {
+			t.Errorf("a shard that has had mail has %v", s.Padding())
+		}
+	})
+	inSubworld(t, "new", 1, func(t *testing.T, w world) {
+		if s, _ := w.host(w.Nodes[0], sevenEras); s.Padding() != pb.Padding_NO_ID_PADDED {
+			t.Errorf("a new shard has %v", s.Padding())
+		}
+	})
+}
+
+func inSubworld(t *testing.T, name string, nodes int, test func(*testing.T, world)) {
+	t.Run(name, func(t *testing.T) { inWorld(t, nodes, test) })
+}
+
+// A receipt from before cluster version 3 has only the first half of its body's hash, which these two share.
+func TestBugOldReceiptIsCheckedAgainstTheHistory(t *testing.T) {
+	body := []byte(`{"Line":"aphoghcgjcgbengp"}`)
+	crafted := []byte(`{"Line":"dknbljnbclhpcpga"}`)
+	inWorld(t, 1, func(t *testing.T, w world) {
+		s, _ := w.host(w.Nodes[0], sevenEras)
+		a := w.activate(s, box)
+		for _, r := range []*pb.Record{{Id: "kept", Message: "line", Body: body}, {Id: "erased", Message: "line", Erased: true}} {
+			w.Must(<-w.begin(a, &journal.Turn{Record: r, Fingerprint: journal.Digest{journal.Fingerprint("line", body)[0]}, KeepID: true}))
+		}
+		want := func(id string, body []byte, want bool) {
+			t.Helper()
+			r, err := a.Receipt(id)
+			w.Must(err)
+			if got, err := a.Repeats("line", body, r); got != want || err != nil {
+				t.Errorf("under %q, %s is a repeat: %v, %v", id, body, got, err)
+			}
+		}
+		want("kept", body, true)
+		want("kept", crafted, false)
+		want("erased", body, true)
+
+		go s.Maintain()
+		time.Sleep(sevenEras / 2)
+		want("kept", crafted, false)
+		time.Sleep(2 * sevenEras)
+		if past, err := s.History(t.Context(), box, 1, 1); len(past) > 0 || err != nil {
+			t.Fatalf("the history still has %v, %v", past, err)
+		}
+		want("kept", body, true)
 	})
 }

@@ -27,7 +27,7 @@ func TestFiguresStayWithinTheirLimits(t *testing.T) {
 	}{
 		{"methods of the largest type, " + largest, methods, 140},
 		{"types with over 40 methods", c.typesWithOver(40), 18},
-		{"files named bug_* that are of no open bug", c.fixedBugFiles, 132},
+		{"files named bug_* that are of no open bug", c.fixedBugFiles, 0},
 		{"Go files at the root", c.rootFiles, 6},
 		{"packages of test/ in the operator's command", testPackagesIn(t, "./cmd/keelhaul"), 0},
 		{"lines of Go that are not generated, tests, migrations or features", c.lines, 141_000},

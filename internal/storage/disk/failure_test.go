@@ -5,7 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
+	"log/slog"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -16,6 +19,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/keelhaul/keelhaul/internal/base/env"
 )
 
 // noise does not compress, so that a few rows fill a write buffer.
@@ -231,4 +237,126 @@ func TestStallIsSeenAndPasses(t *testing.T) {
 			t.Fatalf("stalled early: %v, during: %v, after: %v", early, during, d.Stalled())
 		}
 	})
+}
+
+// unlistableFS has no room to list one folder, the first time.
+type unlistableFS struct {
+	vfs.FS
+	folder string
+}
+
+func (u *unlistableFS) List(folder string) ([]string, error) {
+	if folder == u.folder {
+		u.folder = ""
+		return nil, syscall.ENOSPC
+	}
+	return u.FS.List(folder)
+}
+
+func TestBugFailedListingDeletesTheStore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		files := &unlistableFS{FS: vfs.NewMem()}
+		open := func() (*Disk, error) {
+			e := env.System(slog.New(slog.DiscardHandler))
+			e.FS, e.Metrics = files, prometheus.NewRegistry()
+			return Open(e, testDir, "n1", WithMemory(64<<20))
+		}
+		d, err := open()
+		must(t, err)
+		enrol(t, d)
+		must(t, d.Close())
+		list := func() []string {
+			names, err := files.List(d.folder.store)
+			must(t, err)
+			return slices.Sorted(slices.Values(names))
+		}
+		before := list()
+
+		files.folder = d.folder.store
+		if _, err = open(); !errors.Is(err, syscall.ENOSPC) {
+			t.Fatalf("the start ended with %v", err)
+		}
+		if after := list(); !slices.Equal(after, before) {
+			t.Errorf("of %v, the failed start has left %v", before, after)
+		}
+	})
+}
+
+// A start that cannot tell whether its store is condemned must not set it aside.
+func TestBugFailedStatSetsASoundDiskAside(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		files := vfs.NewMem()
+		d := mustOpen(t, files)
+		enrol(t, d)
+		must(t, put(d, "acknowledged", nil))
+		must(t, d.Close())
+
+		failed := false
+		if d, err := tryOpen(inject(files, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpStat && strings.HasSuffix(op.Path, condemnedName) && !failed {
+				failed = true
+				return &fs.PathError{Op: "stat", Path: op.Path, Err: syscall.EIO}
+			}
+			return nil
+		})), "n1"); err == nil { // to refuse would be right
+			must(t, d.Close())
+		}
+
+		d = mustOpen(t, files)
+		defer d.Close()
+		if aside, _ := d.SetAside(); len(aside) > 0 {
+			t.Errorf("after one failed stat the sound store is in %s (taken for an old copy: %v), and the node has its row: %v",
+				aside[0].Path, aside[0].Stale(), has(d, "acknowledged"))
+		}
+	})
+}
+
+type unmeasurableFS struct {
+	vfs.FS
+	failures *atomic.Int64
+}
+
+func (u unmeasurableFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	u.failures.Add(1)
+	return vfs.DiskUsage{}, syscall.EINTR
+}
+
+func TestBugFailedStatfsStopsTheNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		files := unmeasurableFS{vfs.NewMem(), new(atomic.Int64)}
+		d := mustOpen(t, files)
+		defer d.Close()
+		bury(t, d)
+		if must(t, put(d, "later", nil)); files.failures.Load() == 0 {
+			t.Error("nobody asked how much room there is")
+		}
+	})
+}
+
+// A write began long ago, and its system call has returned. Its goroutine only waits for the one processor.
+func TestBugStarvedNodeBlamesItsDisk(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	g := newGuard(vfs.NewMem(), func(err error) { t.Error(err) }, nil, nil, 0)
+	d := &Disk{guard: g}
+	began, returns, done := make(chan struct{}), make(chan struct{}), make(chan struct{})
+	go func() {
+		defer close(done)
+		g.change("sync", "file", func() error {
+			close(began)
+			<-returns
+			return nil
+		})
+	}()
+	<-began
+	g.mu.Lock()
+	g.pending[g.writes] = time.Now().Add(-2 * stallAfter)
+	g.mu.Unlock()
+	if !d.Stalled() {
+		t.Error("a write that is stuck is no stall")
+	}
+	close(returns)
+	if d.Stalled() {
+		t.Error("a write that has returned is taken for a stall")
+	}
+	<-done
 }
