@@ -224,13 +224,16 @@ func (r *region) restoreBackup() {
 	r.wantDiaries(r.primary)
 }
 
+func (r *region) newestRecord() *archive.Record {
+	newest, err := archive.In(&r.archived).Newest(r.t.Context())
+	must(r.t, err)
+	return newest
+}
+
 // newestCut returns it as a backup.
 func (r *region) newestCut() backup.Store {
-	a := archive.In(&r.archived)
-	newest, err := a.Newest(r.t.Context())
-	must(r.t, err)
 	var cut membucket.Bucket
-	_, err = membucket.Extract(r.t.Context(), a, newest, &cut)
+	_, err := membucket.Extract(r.t.Context(), archive.In(&r.archived), r.newestRecord(), &cut)
 	must(r.t, err)
 	return &cut
 }
@@ -242,6 +245,7 @@ func (r *region) restoreArchive() {
 
 // goOnArchiving has today's code add to the archive, and both the standby and a restore follow that.
 func (r *region) goOnArchiving() {
+	before := r.newestRecord()
 	r.primary.Start()
 	r.standby.Start()
 	time.Sleep(10 * time.Second)
@@ -249,6 +253,10 @@ func (r *region) goOnArchiving() {
 	time.Sleep(10 * time.Second)
 	must(r.t, r.primary.Stop())
 	cut := r.newestCut()
+	sameLog := func(a, b archive.Generation) bool { return a.ID == b.ID }
+	if !slices.EqualFunc(before.Generations, r.newestRecord().Generations, sameLog) {
+		r.t.Errorf("the shards have begun new generations. %s", advice(r.t, r.path))
+	}
 
 	r.promote()
 	r.want(r.standby, "GET", "/v1/actors/diary/d", "", `["later"]`)
