@@ -27,7 +27,8 @@ We went through what version 13 keeps or sends, and asked which file would notic
 One story cannot fill every optional member: it has no split, and no seal. So the members' names and kinds are listed by reflection too.
 
 To see that the files bite, we sealed them and made four changes at once: two members of a record renamed, one of a manifest, and the cursor's first byte. The list of members failed, and so did four of the five uses.
-The fifth passed, in which the primary goes on archiving: we did not find out why.
+The fifth passed, in which the primary goes on archiving: it found no generations in the record, began new ones, and all was whole again. That use now demands the old generations, and fails too.
+A change to which of a worker's fields are stored behind a pointer fails the file of its values.
 
 ## What no golden file has
 
