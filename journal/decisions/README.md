@@ -437,5 +437,6 @@ Where the runtime had guessed, it now records the missing fact, has the user sta
 - [595](595-a-newcomers-first-ten-minutes.md) A newcomer's first ten minutes.
 - [596](596-the-first-target-on-this-engine.md) The first target on this engine.
 - [597](597-a-trial-of-actors-in-typescript.md) A trial of actors in TypeScript.
+- [598](598-what-the-seal-of-version-13-covers.md) What the seal of version 13 covers.
 - [600](600-the-shape-of-the-code-at-0-1-0.md) The command line without its large type, and the shape of the code at 0.1.0.
 - [603](603-the-rate-that-holds.md) The rate that holds at the full size.
