@@ -29,6 +29,21 @@ Three nodes with TLS shared 12 cores of a machine of 32, under `bench/peers`. Th
 
 We cannot tell what 1 gains alone. Its one run here was in the disturbed round, and on three busy cores it gained nothing. With 256 callers there is no gain that the noise does not cover.
 
+## The review
+
+Joined sends share a task, which has their earliest deadline. Each newcomer was compared only with that, so a row of falling deadlines, or one of a millisecond, could take most of another caller's time.
+A task's deadlines now span at most 20 ms, and at most a sixteenth of the time that is left. We found nothing else.
+All 34 simulated seeds that we counted gathered some sends: 33,221 in all, of which 3,440 were forwards.
+
+The landed code was measured again in the same way. That machine's host took much time in all but the last run of the new code, so the gain is less clear than above.
+
+| Thousands a second (µs an event) | Uniform, 1,024 callers | Zipf, 1,024 | Zipf, 256 |
+| --- | --- | --- | --- |
+| Before | 54 (166); 57 (169); 62 (171) | 47; 60; 63 | 43; 31; 41 |
+| After | 66 (153); 57 (166); 83 (129) | 70; 63; 87 | 35; 32; 49 |
+
+One goroutine passes all of a node's groups on. That may limit a node of many cores, which we did not measure.
+
 ## What is left
 
 | Share of the nodes' CPU, after both | % |

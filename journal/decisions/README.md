@@ -432,6 +432,7 @@ Where the runtime had guessed, it now records the missing fact, has the user sta
 - [561](561-a-reply-is-judged-by-its-own-host.md) An omitted enum is judged by the host that wrote the reply.
 - [562](562-a-crowd-waits-for-its-own-process.md) A crowd of watches waits for its own process.
 - [563](563-two-losses-that-stay-open.md) Two losses that have neither a fix nor a proof.
+- [575](575-the-long-waits-at-a-host-that-stalls.md) The long waits at a host that stalls.
 - [590](590-what-javascript-loses-in-silence.md) What JavaScript loses in silence.
 - [591](591-workers-that-cannot-fork.md) Workers that cannot fork.
 - [595](595-a-newcomers-first-ten-minutes.md) A newcomer's first ten minutes.
