@@ -20,7 +20,7 @@ We infer that these virtual machines get their memory at its first touch, at a h
 
 A first-come queue would have kept n6's sends for about 2 s. The rest is the client's.
 
-**At the full rate** three or so hosts were braked for minutes, and sends waited 20 s to leave the load. `Go` blocks when its host has no room, and the load's goroutines each send to all actors.
+**At the full rate** hosts were braked for up to 80 s, and sends waited 20 s to leave the load. `Go` blocks when its host has no room, and the load's goroutines each send to all actors.
 With bounded memory one such caller must block or drop. We left both `Go` and the load as they are, since a load that dropped those sends would flatter its latencies.
 
 ## What was wrong in the client
