@@ -432,6 +432,8 @@ Where the runtime had guessed, it now records the missing fact, has the user sta
 - [561](561-a-reply-is-judged-by-its-own-host.md) An omitted enum is judged by the host that wrote the reply.
 - [562](562-a-crowd-waits-for-its-own-process.md) A crowd of watches waits for its own process.
 - [563](563-two-losses-that-stay-open.md) Two losses that have neither a fix nor a proof.
+- [565](565-merges-that-keep-their-pace.md) Merges that keep their pace.
+- [566](566-the-store-against-its-aims.md) The store against its aims.
 - [575](575-the-long-waits-at-a-host-that-stalls.md) The long waits at a host that stalls.
 - [590](590-what-javascript-loses-in-silence.md) What JavaScript loses in silence.
 - [591](591-workers-that-cannot-fork.md) Workers that cannot fork.
