@@ -434,6 +434,9 @@ Where the runtime had guessed, it now records the missing fact, has the user sta
 - [563](563-two-losses-that-stay-open.md) Two losses that have neither a fix nor a proof.
 - [565](565-merges-that-keep-their-pace.md) Merges that keep their pace.
 - [566](566-the-store-against-its-aims.md) The store against its aims.
+- [570](570-a-catch-up-waits-for-the-flushes.md) A catch-up waits for the flushes.
+- [571](571-why-hosts-changed-so-often.md) Why hosts changed so often, on 36 machines and on 300 nodes.
+- [572](572-where-a-zones-loss-and-return-stand.md) Where a zone's loss and return stand at 0.1.0.
 - [575](575-the-long-waits-at-a-host-that-stalls.md) The long waits at a host that stalls.
 - [590](590-what-javascript-loses-in-silence.md) What JavaScript loses in silence.
 - [591](591-workers-that-cannot-fork.md) Workers that cannot fork.
