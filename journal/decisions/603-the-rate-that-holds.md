@@ -48,6 +48,9 @@ The others' p99 also rose from phase to phase, so a longer run might be worse.
 - **The commit.** Even at 200,000 a second, a send's median is six times the bare sync's. Nearly all of it is the wait for a round and then replication, not the disk. For three tenths of the time some thread waits for a core, although the node is two fifths idle.
 - **The cost of an event.** It is 120 µs with a zone down, against a roofline of 30 to 39. That leaves the survivors a sixth of their time, which is too little to work off a stall.
 - **Stalls that the client draws out.** At 750,000 no read waited over 0.85 s, while sends waited 7.5. The p99 rose by about half a second each second, for five to eight seconds, at the loss and twice more.
-  That fits a busy actor whose ordered sends drain more slowly than they come while its host's commits are slow. We did not trace these spells.
+  That fits a busy actor whose ordered sends drain more slowly than they come while its host's commits are slow.
+- **A heap that grows into new pages.** In each of those three spells, the slowest node's resident memory grew by 1.3 to 1.6 GB in 7 s. It spent 29 to 33% in the kernel, against some 22, and its batches took 160 to 305 ms, against 30 to 47.
+  In two calm spells none of the three slowest grew by more than about 0.8 GB. [575](575-the-long-waits-at-a-host-that-stalls.md) saw the same in the last run. These virtual machines may get each page only when it is first touched.
+  It is a correlation, and we changed nothing. The next thing to try is a heap of steady size, touched before the node serves.
 
 The cluster was held for 22 minutes, or 140 core-hours.
