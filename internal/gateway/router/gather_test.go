@@ -38,6 +38,7 @@ func TestOnlyWhatComesAtAHighRateIsGathered(t *testing.T) {
 				time.Sleep(c.gap)
 			}
 			time.Sleep(time.Second)
+			synctest.Wait()
 			if len(groups) > c.groups {
 				t.Errorf("with gaps of %v there were %d groups", c.gap, len(groups))
 			}
