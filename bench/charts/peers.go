@@ -41,7 +41,7 @@ func drawPeers(rows [][]string) {
 			text("", x+most*scale+6, y, row[3+i])
 		}
 	}
-	text("faint", 12, y+32, "A bar is the slowest of three runs, and its line ends at the fastest. Only Keelhaul has TLS. † is of an earlier sitting.")
+	text("faint", 12, y+32, "A bar is the slowest of three runs, and its line ends at the fastest. Only Keelhaul has TLS.")
 	text("faint", 12, y+52, "“Batching” is a service in front of PostgreSQL that caches states and shares commits.")
 	end()
 }

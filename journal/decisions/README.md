@@ -438,6 +438,7 @@ Where the runtime had guessed, it now records the missing fact, has the user sta
 - [571](571-why-hosts-changed-so-often.md) Why hosts changed so often, on 36 machines and on 300 nodes.
 - [572](572-where-a-zones-loss-and-return-stand.md) Where a zone's loss and return stand at 0.1.0.
 - [575](575-the-long-waits-at-a-host-that-stalls.md) The long waits at a host that stalls.
+- [580](580-the-release-of-version-13-measured.md) The release of version 13, measured.
 - [585](585-the-promises-checked-for-the-release.md) The promises checked for the release.
 - [590](590-what-javascript-loses-in-silence.md) What JavaScript loses in silence.
 - [591](591-workers-that-cannot-fork.md) Workers that cannot fork.
