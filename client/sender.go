@@ -297,17 +297,24 @@ func (s *sender) turnedAway(l *line) bool {
 	return turnsAway(k.lastErr) && l.shard.sender == s && !l.shard.breaker.open
 }
 
-// takeRetries takes them in order, up to the first that does not fit.
+// takeRetries takes them in order. It passes over those that do not fit, up to a batch's worth, which keep their places.
 func (s *sender) takeRetries(b *batch, limit int, fits func(*line) bool) {
-	for len(s.retries) > 0 && len(b.calls) < limit && !b.full() && fits(s.retries[0]) {
-		l := pop(&s.retries)
-		before := len(b.calls)
-		b.add(l, limit) // if that leaves some, the answer queues it again
-		l.retrying = b.shut && len(b.calls) == before
+	seen, kept := 0, 0
+	for ; seen < len(s.retries) && kept < batchSends && len(b.calls) < limit && !b.full(); seen++ {
+		l := s.retries[seen]
+		if fits(l) {
+			before := len(b.calls)
+			b.add(l, limit) // if that leaves some, the answer queues it again
+			l.retrying = b.shut && len(b.calls) == before
+		}
 		if l.retrying {
-			s.retries = slices.Insert(s.retries, 0, l)
+			s.retries[kept] = l
+			kept++
 		}
 	}
+	copy(s.retries[seen-kept:], s.retries[:kept])
+	clear(s.retries[:seen-kept])
+	s.retries = s.retries[seen-kept:]
 }
 
 // takeInTurn gives each line an equal share of a round, and one message at least. If a line

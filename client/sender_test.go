@@ -145,6 +145,24 @@ func TestLastMessageOfALineGoesByItsAge(t *testing.T) {
 	}
 }
 
+func TestRefusedMessagesPassRetriesThatMustGoApart(t *testing.T) {
+	p := newPlayer()
+	p.retryRequests = maxRetryRequests
+	for _, name := range []string{"hung", "refused", "hung", "refused"} {
+		p.queue(name, 1, 1, true)
+	}
+	all := slices.Clone(p.retries)
+	all[1].head.lastErr = &api.Error{Code: api.CodeOverloaded}
+	all[3].head.lastErr = all[1].head.lastErr
+	p.queue("new", 10, 1, false)
+	if b, _ := p.next(time.Unix(0, 0)); describe(b) != "2 for refused, 10 for new" {
+		t.Errorf("the batch has %s", describe(b))
+	}
+	if !slices.Equal(p.retries, []*line{all[0], all[2]}) {
+		t.Error("the others have lost their places")
+	}
+}
+
 func TestRetriesGetHalfOfAWindowThatFirstAttemptsFill(t *testing.T) {
 	p, now := newPlayer(), time.Unix(0, 0)
 	p.queue("new", 5000, 1, false)

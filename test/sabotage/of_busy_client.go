@@ -86,6 +86,12 @@ var _ = guard([]safeguard{
 		test: "TestRetriesFollowTheirShardToANewHost", unseen: clientManners,
 	},
 	{
+		name: "client: refused messages pass the retries that go apart",
+		file: "client/sender.go",
+		find: "&& kept < batchSends &&", put: "&& (!BROKEN || kept == 0) && kept < batchSends &&",
+		test: "TestRefusedMessagesPassRetriesThatMustGoApart", unseen: clientManners,
+	},
+	{
 		name: "client: the inbox is emptied though nothing follows",
 		file: "client/inbox.go",
 		find: "d.mu.Lock() if d.emptyInbox() {", put: "d.mu.Lock()\nif !BROKEN && d.emptyInbox() {",
