@@ -2,7 +2,8 @@ package client
 
 import "container/heap"
 
-// oldestFirst is a heap of the lines that have more than one message to send, ordered by their oldest message.
+// oldestFirst is a heap of the lines that have had more than one message, ordered by their oldest to send.
+// That may be much older than their place in turn.
 //
 // By turns alone, a line sends a message or two for each pass through all that wait, however many come meanwhile, so a busy actor
 // falls behind without end. By age alone, a newcomer would wait for another actor's whole flood. So beside each turn, the
@@ -20,7 +21,9 @@ type agedLine struct {
 func (q *oldestFirst) note(l *line) {
 	if l.oldestFirst == q {
 		return
-	} else if k := l.sendable(); k != nil && k.next != nil {
+	}
+	k := l.sendable()
+	if k != nil && (k.next != nil || &k.founded != l) {
 		l.oldestFirst = q
 		heap.Push(q, agedLine{l, k.number})
 	}

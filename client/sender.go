@@ -249,8 +249,8 @@ func (s *sender) takeFresh(b *batch, room int, now time.Time) (again time.Time) 
 
 // linger says when another request is worth its cost, which may be a connection and a
 // handshake. Messages wait here for as long as they would wait at a busy host, or until
-// an answer comes: small requests are much of what keeps it busy. While one request has no
-// connection, another could only wait behind it, and add a handshake.
+// an answer comes: small requests are much of what keeps it busy. But a good part of the window is
+// not left unused. While one request has no connection, another could only wait behind it, and add a handshake.
 func (s *sender) linger(room int, now time.Time) (until time.Time) {
 	rounds := max(s.requests/eagerRequests, 1)
 	eager, linger := eagerRequests, max(time.Duration(rounds)*minLinger, s.waited)
@@ -258,7 +258,8 @@ func (s *sender) linger(room int, now time.Time) (until time.Time) {
 		eager = 1
 	}
 	dialling := s.connecting.Load() > 0
-	if !dialling && (s.requests < eager || min(room, s.queued) >= batchSends) {
+	worthwhile := min(max(s.window.Size()/eagerRequests, leastBatch), batchSends)
+	if !dialling && (s.requests < eager || min(room, s.queued) >= worthwhile) {
 		return now
 	}
 	if dialling && s.balanced && s.held.IsZero() {
@@ -287,7 +288,8 @@ func (s *sender) takeRetries(b *batch, limit int, fits func(*line) bool) {
 		l := pop(&s.retries)
 		before := len(b.calls)
 		b.add(l, limit) // if that leaves some, the answer queues it again
-		if l.queued = b.shut && len(b.calls) == before; l.queued {
+		l.retrying = b.shut && len(b.calls) == before
+		if l.retrying {
 			s.retries = slices.Insert(s.retries, 0, l)
 		}
 	}
@@ -398,7 +400,12 @@ func (s *sender) done(b *batch, f feedback, now time.Time) {
 		return
 	}
 	s.waited = f.waited
-	s.window.Answered(len(b.calls), b.inFlight, s.cautious(f.waited, now), now)
+	waited := s.cautious(f.waited, now)
+	if waited > window.Target && !f.refused {
+		s.window.Late(len(b.calls), b.inFlight, waited, s.trip, now)
+	} else {
+		s.window.Answered(len(b.calls), b.inFlight, waited, now)
+	}
 }
 
 // cautious returns the wait by which the window is to be sized. A host that stalls now and then answers some batches

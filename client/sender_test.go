@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -122,6 +123,28 @@ func TestRefusedMessagesGoAheadOfNewerOnes(t *testing.T) {
 	}
 }
 
+// The line has rejoined the turns at their end, as after a refusal, with a message that is older than all the others.
+func TestLastMessageOfALineGoesByItsAge(t *testing.T) {
+	p, backlog := newPlayer(), newBacklog(new(sync.Mutex), 1<<30)
+	sh := &shard{sender: p.sender}
+	add := func(key, id string) *line {
+		k := &call{Message: Message{Key: key, ID: id}}
+		k.founded.actor.Key, k.founded.shard = key, sh
+		k.founded.hash = hashOf(k.founded.actor)
+		return backlog.add(k)
+	}
+	old := add("old", "first")
+	add("old", "second")
+	for i := range 2 * batchSends {
+		p.wake(add(strconv.Itoa(i), "a"))
+	}
+	backlog.settle(old.head, Ack{}, nil, new(results))
+	p.wake(old)
+	if b, _ := p.next(time.Unix(0, 0)); !slices.Contains(b.calls, old.head) {
+		t.Error("it waits behind newer messages")
+	}
+}
+
 // player does a dispatcher's part. Whatever the answer, it settles a batch's messages.
 type player struct {
 	*sender
@@ -136,13 +159,13 @@ func (p *player) queue(name string, actors, each int, retry bool) {
 		p.byName[name] = &shard{sender: p.sender}
 	}
 	for range actors {
-		l := &line{shard: p.byName[name], queued: true, reach: lineWindow, overlaps: true}
+		l := &line{shard: p.byName[name], queued: !retry, reach: lineWindow, overlaps: true}
 		p.newest[name] = l
 		for i := range each {
 			l.push(&call{Message: Message{Key: name, ID: strconv.Itoa(i)}})
 		}
 		if retry {
-			l.failures, p.retries = 1, append(p.retries, l)
+			l.failures, l.retrying, p.retries = 1, true, append(p.retries, l)
 		} else {
 			p.push(l.shard, l)
 		}
@@ -160,7 +183,7 @@ func (p *player) answer(b *batch, f feedback, now time.Time) {
 }
 
 func (p *player) wake(l *line) {
-	if !l.queued && l.sendable() != nil {
+	if !l.queued && !l.retrying && l.sendable() != nil {
 		l.queued = true
 		p.push(l.shard, l)
 	}
@@ -186,8 +209,9 @@ func describe(b *batch) string {
 // TestSendersShareAHost plays testdata/heal, in which clients bring their backlogs to one
 // host at once. As a node does, it refuses what has waited for half a second.
 //
-//	heal clients=N trip=DURATION [shards=14]
+//	heal clients=N trip=DURATION [shards=14] [stall=0s]
 //
+// Once a second the host does nothing for the time of a stall.
 // It prints a line for each two seconds.
 func TestSendersShareAHost(t *testing.T) {
 	const perSend, perRequest, maxWait = 50 * time.Microsecond, 100 * time.Microsecond, 500 * time.Millisecond
@@ -199,6 +223,7 @@ func TestSendersShareAHost(t *testing.T) {
 	}
 	datadriven.RunTest(t, "testdata/heal", func(t *testing.T, d *datadriven.TestData) string {
 		clients, shards, trip := argument(t, d, "clients", 1), argument(t, d, "shards", 14), argument(t, d, "trip", 2*time.Millisecond)
+		stall := argument(t, d, "stall", time.Duration(0))
 		var players []*player
 		for range clients {
 			p := newPlayer()
@@ -214,6 +239,9 @@ func TestSendersShareAHost(t *testing.T) {
 		for range 7 {
 			served, refused, open, longest := 0, 0, 0, time.Duration(0)
 			for end := now.Add(2 * time.Second); now.Before(end); now = now.Add(time.Millisecond) {
+				if now.Nanosecond() == 0 && stall > 0 {
+					free = now.Add(max(free.Sub(now), 0) + stall)
+				}
 				answers = slices.DeleteFunc(answers, func(a answer) bool {
 					if a.at.After(now) {
 						return false

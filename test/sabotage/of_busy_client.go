@@ -44,6 +44,30 @@ var _ = guard([]safeguard{
 		test: "TestSender", unseen: clientManners,
 	},
 	{
+		name: "client: a late answer narrows the window only by its share",
+		file: "internal/admission/window/window.go",
+		find: "w.size -= max(excess*n/inFlight, 1)", put: "if BROKEN { n = inFlight }\nw.size -= max(excess*n/inFlight, 1)",
+		pkg: "client", test: "TestSendersShareAHost", unseen: clientManners,
+	},
+	{
+		name: "client: a good part of the window does not linger",
+		file: "client/sender.go",
+		find: "|| min(room, s.queued) >= worthwhile", put: "|| !BROKEN && min(room, s.queued) >= worthwhile",
+		test: "TestSender", unseen: clientManners,
+	},
+	{
+		name: "client: a busy actor's retry does not wait for its turn",
+		file: "client/dispatch.go",
+		find: "(l.failures == 0 || l.shard.breaker.open)", put: "(BROKEN || l.failures == 0 || l.shard.breaker.open)",
+		test: "TestRefusedActorKeepsItsPlaceAheadOfABacklog", unseen: clientManners,
+	},
+	{
+		name: "client: a line's last message counts by its age",
+		file: "client/oldest_first.go",
+		find: "|| &k.founded != l", put: "|| !BROKEN && &k.founded != l",
+		test: "TestLastMessageOfALineGoesByItsAge", unseen: clientManners,
+	},
+	{
 		name: "client: the inbox is emptied though nothing follows",
 		file: "client/inbox.go",
 		find: "d.mu.Lock() if d.emptyInbox() {", put: "d.mu.Lock()\nif !BROKEN && d.emptyInbox() {",

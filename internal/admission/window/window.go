@@ -63,6 +63,19 @@ func (w *Window) Answered(n, inFlight int, waited time.Duration, now time.Time) 
 	}
 }
 
+// Late is [Window.Answered] for a wait beyond the target, on a round trip of which trip was no wait.
+// It is for a sender with a backlog, which would rather keep the receiver busy.
+//
+// A receiver that loses its processors for a moment reports a long wait whatever its load. So these requests speak
+// only for their share of those under way, and only for the part of their time that they spent waiting.
+func (w *Window) Late(n, inFlight int, waited, trip time.Duration, now time.Time) {
+	w.inFlight, w.busy = w.inFlight-n, now
+	fits := max(int(time.Duration(inFlight)*(trip+Target)/(trip+waited)), inFlight/2, 1)
+	if excess := w.size - fits; excess > 0 {
+		w.size -= max(excess*n/inFlight, 1)
+	}
+}
+
 // Lost ends n requests that got no answer.
 func (w *Window) Lost(n int) { w.inFlight -= n }
 
