@@ -78,3 +78,39 @@ func wanderingFault(w *world, seed uint64) {
 		w.wantTurns(key, ids...)
 	}
 }
+
+// One host has failed a request, so its shard goes by another node. That reports the slow host's waits.
+func TestDetourDelaysNoActorOfTheNodeThatItGoesBy(t *testing.T) {
+	const trip, slowHost = 40 * time.Millisecond, 1
+	inWorld(t, client.Config{}, func(w *world) {
+		w.warm()
+		w.Net.SetConditions(memnet.Conditions{Delay: trip / 2})
+		w.Play(standin.Script{
+			Before: func(node int, _ *api.Send) *api.Error {
+				if node == slowHost {
+					return scripted(api.CodeUnavailable)
+				}
+				return nil
+			},
+			After: func(s *api.Send, r *api.Result) {
+				if standin.HostOf(s.Actor()) == slowHost {
+					r.Waited = 400 * time.Millisecond
+				}
+			},
+		})
+		w.send(w.Context(), keyOn(slowHost, 0), "a", client.InOrder).want(nil)
+		var detoured, others []*sent
+		for i := range 2000 {
+			detoured = append(detoured, w.send(w.Context(), keyOn(slowHost, 1000+i), "a", client.InOrder))
+			others = append(others, w.send(w.Context(), keyOn(0, 1000+i), "a", client.InOrder))
+			others = append(others, w.send(w.Context(), keyOn(2, 1000+i), "a", client.InOrder))
+			time.Sleep(time.Millisecond)
+		}
+		for _, s := range others {
+			s.want(nil).within(5 * trip)
+		}
+		for _, s := range detoured {
+			s.want(nil)
+		}
+	})
+}

@@ -102,7 +102,7 @@ func (d *dispatcher) start(s *sender, b *batch) {
 		}
 	}
 	n := d.routing.pick(d.routing.find(leader.slice), failures)
-	s.direct = s.direct || n.sender == s
+	s.direct = s.direct || n.sender == s || n.detours == s
 	unreached := !s.direct && s != d.routing.hostless
 	relays := n.seed && len(d.routing.nodes) > 0 && (unreached || !slices.Contains(d.routing.nodes, n) || d.routing.mostlyLost())
 	s.balanced = relays || n.keepsNone() || d.requester.ownTransport == nil // the caller's may keep no connections

@@ -18,6 +18,7 @@ type node struct {
 	seed    bool // it is one of Config.URLs
 	up      bool
 	sender  *sender // for the shards that it hosts
+	detours *sender // for those that only go by it, whose hosts' waits must not narrow its own window
 	latency delay   // of requests that succeeded, less their wait in its queues
 
 	silence    silence
@@ -62,7 +63,10 @@ const maxProbeGap = 2 * time.Second
 func (r *routing) node(url string) *node {
 	n := r.known[url]
 	if n == nil {
-		n = &node{url: url, sender: newSender(), handshakes: map[handshakeQueue]chan struct{}{}, spareAsks: make(chan struct{}, maxSpareAsks)}
+		n = &node{
+			url: url, sender: newSender(), detours: newSender(),
+			handshakes: map[handshakeQueue]chan struct{}{}, spareAsks: make(chan struct{}, maxSpareAsks),
+		}
 		r.known[url] = n
 	}
 	return n

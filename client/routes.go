@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -179,8 +178,10 @@ func (r *routing) place(sh *shard, route api.Route, named map[string]*node) {
 // assign gives a shard to the sender that it should have, with all that waits for it.
 func (r *routing) assign(sh *shard) {
 	to := r.hostless
-	if n := cmp.Or(sh.detour.by, sh.host); n != nil {
-		to = n.sender
+	if sh.detour.by != nil {
+		to = sh.detour.by.detours
+	} else if sh.host != nil {
+		to = sh.host.sender
 	}
 	if to != sh.sender && !sh.breaker.open && len(sh.lines) > 0 {
 		if sh.sender.waited > window.Target/2 && to.requests == 0 { // it may be the same queue, by another way

@@ -68,6 +68,12 @@ var _ = guard([]safeguard{
 		test: "TestLastMessageOfALineGoesByItsAge", unseen: clientManners,
 	},
 	{
+		name: "client: a detour has a window of its own",
+		file: "client/routes.go",
+		find: "to = sh.detour.by.detours", put: "to = sh.detour.by.detours\nif BROKEN { to = sh.detour.by.sender }",
+		test: "TestDetourDelaysNoActorOfTheNodeThatItGoesBy", unseen: clientManners,
+	},
+	{
 		name: "client: the inbox is emptied though nothing follows",
 		file: "client/inbox.go",
 		find: "d.mu.Lock() if d.emptyInbox() {", put: "d.mu.Lock()\nif !BROKEN && d.emptyInbox() {",
