@@ -83,14 +83,36 @@ func (x *exchange) readBody(limit int) ([]byte, *api.Error) {
 	if x.r.ContentLength > int64(limit) {
 		return nil, tooLarge("the request's body", limit)
 	}
+	receive := x.awaitBody
+	if _, arrived := x.r.Body.(interface{ Arrived() }); arrived {
+		receive = x.takeBody
+	}
+	body, err := receive(limit)
+	if encodings := x.r.Header["Content-Encoding"]; encodings != nil && err == nil {
+		return x.unpack(body, encodings, limit)
+	}
+	return body, err
+}
+
+// takeBody copies a small body that has come with its head.
+func (x *exchange) takeBody(int) ([]byte, *api.Error) {
+	if err := x.memory.grow(int(x.r.ContentLength)); err != nil {
+		return nil, err
+	}
+	body := make([]byte, x.r.ContentLength)
+	_, _ = io.ReadFull(x.r.Body, body) // from memory
+	x.unread = false
+	return body, nil
+}
+
+// awaitBody reads a body that may be slow, and may be cut off to make room.
+func (x *exchange) awaitBody(limit int) ([]byte, *api.Error) {
 	bodies := &x.memory.account.bodies
 	u := bodies.begin(func() { _ = http.NewResponseController(x.w).SetReadDeadline(time.Now()) })
 	body, err := x.receiveBody(limit, u)
 	if bodies.end(u) {
 		x.w.Header().Set("Connection", "close")
 		return body, errBodyCut
-	} else if encodings := x.r.Header["Content-Encoding"]; encodings != nil && err == nil {
-		return x.unpack(body, encodings, limit)
 	}
 	return body, err
 }

@@ -8,4 +8,16 @@ var _ = guard([]safeguard{
 		test:   "TestHeadsAreLimitedInLinesAndBodiesAreNot",
 		unseen: "it does not measure memory",
 	},
+	{
+		name: "express: a field's value cannot begin another field",
+		file: "internal/gateway/express",
+		find: "if !inValue.all(value) { _ =", put: "if !BROKEN && !inValue.all(value) {\n_ =",
+		test: "TestFieldsAreWrittenAsNetHTTPWritesThem", unseen: "its clients send no such values",
+	},
+	{
+		name: "express: a handler's deadline ends with its request",
+		file: "internal/gateway/express",
+		find: "if !w.deadline.IsZero() { w.renewed", put: "if !BROKEN && !w.deadline.IsZero() {\nw.renewed",
+		test: "TestEachAnswerLeavesAConnectionItsWholeIdleTime", unseen: "it costs only a connection",
+	},
 })

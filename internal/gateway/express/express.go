@@ -206,7 +206,7 @@ func (l *Lane) serve(ctx context.Context, c net.Conn) (rest net.Conn) {
 		data := buffer[:n]
 		r, missing := p.parse(data)
 		if missing > 0 && n+missing <= maxRequest {
-			data = readMore(c, data, missing)
+			data, w.renewed = readMore(c, data, missing), time.Time{}
 			r, _ = p.parse(data)
 		}
 		if r == nil || !l.takes(r) {

@@ -8,6 +8,7 @@ import (
 	"log"
 	"net"
 	"net/http"
+	"reflect"
 	"strconv"
 	"strings"
 	"testing"
@@ -42,6 +43,10 @@ func echo(w http.ResponseWriter, r *http.Request) {
 		answer += strings.Repeat(".", 1<<20)
 		w.Header().Set("Content-Length", strconv.Itoa(len(answer)))
 		w.WriteHeader(http.StatusTeapot)
+	case "/hurried":
+		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(time.Millisecond))
+	case "/fields":
+		w.Header()["Said"] = []string{string(body), "again"}
 	case "/panic":
 		panic("on purpose")
 	}
@@ -119,6 +124,44 @@ func TestPlainRequestsStayInTheLane(t *testing.T) {
 		c.send(post("/large", "2")).expect(418, "lane 2"+strings.Repeat(".", 1<<20))
 		c.send(post("/", "")).expect(200, "lane ")
 		c.send(post("/panic", "")).expectHangUp(0)
+	})
+}
+
+func TestFieldsAreWrittenAsNetHTTPWritesThem(t *testing.T) {
+	withLane(t, func(_ *express.Lane, dial func() *client) {
+		c := dial()
+		for _, said := range []string{"plain", "", " padded\t", "é", "one\r\nSmuggled: two", "one\n\ntwo"} {
+			ours := c.send(post("/fields", said)).expect(200, "lane "+said).Header
+			request := strings.Replace(post("/fields", said), "Host:", "Pragma: x\r\nHost:", 1)
+			theirs := dial().send(request).expect(200, "standard "+said).Header
+			ours.Del("Date")
+			theirs.Del("Date")
+			ours.Del("Content-Length")
+			theirs.Del("Content-Length")
+			if !reflect.DeepEqual(ours, theirs) {
+				t.Errorf("for %q we wrote %q, and net/http %q", said, ours, theirs)
+			}
+		}
+	})
+}
+
+// A busy connection's deadline is moved only now and then. One request's shorter one must not outlast it.
+func TestEachAnswerLeavesAConnectionItsWholeIdleTime(t *testing.T) {
+	withLane(t, func(_ *express.Lane, dial func() *client) {
+		for _, parts := range [][]string{{post("/", "a")}, {post("/hurried", "a")}, {strings.TrimSuffix(post("/", "a"), "a"), "a"}} {
+			c := dial()
+			for _, parts := range [][]string{{post("/", "a")}, parts, {post("/", "a")}} {
+				for _, part := range parts {
+					time.Sleep(5 * time.Millisecond)
+					_, _ = io.WriteString(c.conn, part)
+				}
+				c.expect(200, "lane a")
+			}
+			time.Sleep(idleTime - time.Millisecond)
+			_, _ = io.WriteString(c.conn, post("/", "b"))
+			c.expect(200, "lane b")
+			c.expectHangUp(idleTime)
+		}
 	})
 }
 

@@ -15,6 +15,7 @@ const maxFields = 24
 // parser makes the requests of one connection, each in the memory of the last.
 type parser struct {
 	request *http.Request
+	url     url.URL
 	values  [maxFields]string
 	body    body
 }
@@ -22,6 +23,9 @@ type parser struct {
 type body struct{ bytes.Reader }
 
 func (*body) Close() error { return nil }
+
+// Arrived marks a body that is all in memory, so that reading it takes no time.
+func (*body) Arrived() {}
 
 func newParser(ctx context.Context, remote string) *parser {
 	r := &http.Request{Proto: "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1, Header: http.Header{}, RemoteAddr: remote}
@@ -58,6 +62,11 @@ func (p *parser) parseLine(line string) bool {
 	r.Method, r.RequestURI, _ = strings.Cut(line, " ")
 	if !ok || r.Method != http.MethodPost && r.Method != http.MethodGet || !strings.HasPrefix(r.RequestURI, "/") || !inTarget.all(r.RequestURI) {
 		return false
+	}
+	if inPlainPath.all(r.RequestURI) {
+		p.url = url.URL{Path: r.RequestURI}
+		r.URL = &p.url
+		return true
 	}
 	var err error
 	r.URL, err = url.ParseRequestURI(r.RequestURI)
@@ -114,7 +123,9 @@ var (
 	inName   = alphabetOf(alphanumeric + "-_")
 	inHost   = alphabetOf(alphanumeric + "-_.:[]")
 	inTarget = alphabetOf(alphanumeric + "-._~!$&'()*+,;=:@/?%")
-	inValue  = alphabetOf(alphanumeric + " !\"#$%&'()*+,-./:;<=>?@[\\]^_`{|}~")
+	// inPlainPath has what needs no escape, and begins none.
+	inPlainPath = alphabetOf(alphanumeric + "-._~:@/")
+	inValue     = alphabetOf(alphanumeric + " !\"#$%&'()*+,-./:;<=>?@[\\]^_`{|}~")
 )
 
 func alphabetOf(letters string) *alphabet {

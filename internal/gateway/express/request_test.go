@@ -3,6 +3,7 @@ package express
 import (
 	"bufio"
 	"bytes"
+	"fmt"
 	"io"
 	"net/http"
 	"reflect"
@@ -45,32 +46,42 @@ func TestOnlyPlainRequestsAreParsed(t *testing.T) {
 	}
 }
 
+func TestEveryByteOfAPathIsReadAsNetHTTPReadsIt(t *testing.T) {
+	for b := range 256 {
+		for _, path := range []string{"/%c", "/a%cb/c", "//%c/..", "/%c41"} {
+			compareWithNetHTTP(t, []byte("GET "+fmt.Sprintf(path, b)+" HTTP/1.1\r\nHost: h\r\n\r\n"))
+		}
+	}
+}
+
 // Two parsers that disagree about where a request ends let one be smuggled in another.
 func FuzzParse(f *testing.F) {
-	for _, seed := range append(oddRequests(), plain, "GET / HTTP/1.1\r\nHost: h\r\n\r\n") {
+	for _, seed := range append(oddRequests(), plain, "GET //a:b@c/-._~/.. HTTP/1.1\r\nHost: h\r\n\r\n", "GET / HTTP/1.1\r\nHost: h\r\n\r\n") {
 		f.Add([]byte(seed))
 	}
-	f.Fuzz(func(t *testing.T, data []byte) {
-		p := newParser(t.Context(), "")
-		p.parse([]byte(plain)) // of which nothing may be left
-		ours, _ := p.parse(data)
-		if ours == nil {
-			return
-		}
-		in := bufio.NewReader(bytes.NewReader(data))
-		theirs, err := http.ReadRequest(in)
-		if err != nil {
-			t.Fatal(err)
-		}
-		facts := func(r *http.Request) []any {
-			body, err := io.ReadAll(r.Body)
-			return []any{r.Method, r.RequestURI, *r.URL, r.Proto, r.Host, r.Header, r.Close, r.ContentLength, r.TransferEncoding, string(body), err}
-		}
-		if got, want := facts(ours), facts(theirs); !reflect.DeepEqual(got, want) {
-			t.Errorf("got %v, and net/http %v", got, want)
-		}
-		if _, err := in.Peek(1); err != io.EOF {
-			t.Error("net/http finds more after the request")
-		}
-	})
+	f.Fuzz(compareWithNetHTTP)
+}
+
+func compareWithNetHTTP(t *testing.T, data []byte) {
+	p := newParser(t.Context(), "")
+	p.parse([]byte(plain)) // of which nothing may be left
+	ours, _ := p.parse(data)
+	if ours == nil {
+		return
+	}
+	in := bufio.NewReader(bytes.NewReader(data))
+	theirs, err := http.ReadRequest(in)
+	if err != nil {
+		t.Fatal(err)
+	}
+	facts := func(r *http.Request) []any {
+		body, err := io.ReadAll(r.Body)
+		return []any{r.Method, r.RequestURI, *r.URL, r.Proto, r.Host, r.Header, r.Close, r.ContentLength, r.TransferEncoding, string(body), err}
+	}
+	if got, want := facts(ours), facts(theirs); !reflect.DeepEqual(got, want) {
+		t.Errorf("got %v, and net/http %v", got, want)
+	}
+	if _, err := in.Peek(1); err != io.EOF {
+		t.Error("net/http finds more after the request")
+	}
 }

@@ -16,6 +16,9 @@ import (
 // return. More is written at once, while the handler still accounts for its memory.
 const maxHeld = 1 << 10
 
+// renewals is how often a busy connection's deadline is moved, within the time that it allows.
+const renewals = 256
+
 var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 // response is the [http.ResponseWriter] for all the requests of one connection.
@@ -25,8 +28,9 @@ type response struct {
 	closing  *atomic.Bool
 	patience time.Duration // for a client to take an answer and send its next request
 
-	date   []byte // the Date field, as of second
-	second int64
+	renewed time.Time // when the connection's deadlines were last set by patience; zero if they have been set otherwise since
+	date    []byte    // the Date field, as of second
+	second  int64
 
 	// For one request.
 	header   http.Header
@@ -118,7 +122,7 @@ func (w *response) begin() {
 	if w.closing.Load() {
 		w.header.Set("Connection", "close")
 	}
-	_ = w.header.Write(b) // a buffer does not fail
+	writeFields(b, w.header)
 	b.Write(w.date)
 	if w.chunked {
 		b.WriteString("Transfer-Encoding: chunked\r\n")
@@ -130,12 +134,31 @@ func (w *response) begin() {
 	b.WriteString("\r\n")
 	b.Write(w.held)
 
-	_ = w.conn.SetDeadline(now.Add(w.patience))
+	if now.Sub(w.renewed) >= w.patience/renewals {
+		w.renewed = now
+		_ = w.conn.SetDeadline(now.Add(w.patience + w.patience/renewals))
+	}
 	if !w.deadline.IsZero() {
 		_ = w.conn.SetWriteDeadline(w.deadline)
 	}
 	_, err := w.conn.Write(b.Bytes())
 	w.begun, w.failed = true, err != nil
+}
+
+// writeFields is [http.Header.Write] for names that are valid, in no order.
+func writeFields(b *bytes.Buffer, header http.Header) {
+	for name, values := range header {
+		for _, value := range values {
+			if !inValue.all(value) {
+				_ = http.Header{name: {value}}.Write(b) // which makes it safe; a buffer does not fail
+				continue
+			}
+			b.WriteString(name)
+			b.WriteString(": ")
+			b.WriteString(value)
+			b.WriteString("\r\n")
+		}
+	}
 }
 
 // finish completes the answer, and reports whether another request may follow.
@@ -150,6 +173,9 @@ func (w *response) finish() bool {
 	clear(w.header)
 	if w.held = w.held[:0]; cap(w.held) > 2*maxHeld {
 		w.held = nil
+	}
+	if !w.deadline.IsZero() {
+		w.renewed = time.Time{}
 	}
 	w.status, w.deadline, w.begun, w.chunked = 0, time.Time{}, false, false
 	return again

@@ -234,7 +234,8 @@ func (r *Ring) Fingerprint() string { return r.state.Load().fingerprint() }
 // Grant returns what a token may do, or nil. It need not take constant time: the
 // look-up is by hash, so its timing says nothing of any token.
 func (r *Ring) Grant(token string) *api.Grant {
-	t := r.state.Load().byDigest[sha256.Sum256([]byte(token))]
+	var room [128]byte // or each call would allocate
+	t := r.state.Load().byDigest[sha256.Sum256(append(room[:0], token...))]
 	if t == nil || !t.Expires.IsZero() && !r.env.Now().Before(t.Expires) {
 		return nil
 	}
