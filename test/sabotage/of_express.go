@@ -20,4 +20,10 @@ var _ = guard([]safeguard{
 		find: "if !w.deadline.IsZero() { w.renewed", put: "if !BROKEN && !w.deadline.IsZero() {\nw.renewed",
 		test: "TestEachAnswerLeavesAConnectionItsWholeIdleTime", unseen: "it costs only a connection",
 	},
+	{
+		name: "gather: nothing waits for company at a low rate",
+		file: "internal/gateway/router/gather.go",
+		find: "return g.count > worthGathering", put: "return BROKEN || g.count > worthGathering",
+		pkg: "internal/gateway/router", test: "TestOnlyWhatComesAtAHighRateIsGathered", unseen: "it costs only time",
+	},
 })

@@ -2,7 +2,6 @@ package router
 
 import (
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/admission"
@@ -16,80 +15,68 @@ const (
 	deadlineSpread = 20 * time.Millisecond
 )
 
-// intake makes tasks for the admission queue of the sends that reach this node's host.
-//
-// A batch is cut into tasks. Single sends are joined into them, but only while one of their flow is
-// in the queue, behind which they would wait anyway. So on an idle node nothing waits for company.
-type intake struct {
-	router *Router
+// single is a send that has come alone: in a request of its own, or from another node.
+type single struct {
+	forward *call // if its host is elsewhere; the rest is then unset
 
-	mu    sync.Mutex
-	flows map[admission.Flow]singles // those with a task of single sends in the queue
+	arrival
+	flow           admission.Flow
+	came, deadline time.Time
 }
 
-type singles struct {
-	queued int
-	next   *sendTask // enters the queue when it is full, or those have left; may be nil
-}
-
-// admit takes sends of one caller.
-func (in *intake) admit(from ident.Node, arrivals []arrival, deadline time.Time) {
+// admitSends makes tasks for the admission queue of one caller's sends to this node's host. A batch is cut into
+// tasks, and on a busy node single sends are joined into them.
+func admitSends(r *Router, from ident.Node, arrivals []arrival, came, deadline time.Time) {
 	flow := admission.Flow{Class: admission.Client, Node: from, Caller: arrivals[0].send.Caller}
 	if len(arrivals) == 1 {
-		in.join(flow, arrivals[0], deadline)
+		r.singles.add(single{arrival: arrivals[0], flow: flow, came: came, deadline: deadline}, came)
 		return
 	}
 	refused := new(refusals)
 	for len(arrivals) > 0 {
-		t, n := newSendTask(in.router, flow, deadline, refused), 0
+		t, n := newSendTask(r, flow, deadline, refused), 0
 		for ; n < len(arrivals) && t.Cost < taskCost; n++ {
 			t.count(arrivals[n].send)
 		}
 		t.arrivals, arrivals = slices.Clone(arrivals[:n]), arrivals[n:]
-		in.router.Queue.Submit(&t.Task)
+		r.Queue.Submit(&t.Task)
 	}
 }
 
-func (in *intake) join(flow admission.Flow, a arrival, deadline time.Time) {
-	now, due := time.Now(), make([]*sendTask, 0, 2)
-	in.mu.Lock()
-	f := in.flows[flow]
-	if f.next != nil && deadline.Sub(f.next.Deadline).Abs() > deadlineSpread {
-		due, f.next = append(due, f.next), nil
+// sortSingles forwards single sends or joins them into tasks, each flow's in their order.
+func sortSingles(r *Router, singles []single) {
+	for _, s := range singles { // first, since they have farther to go
+		if s.forward != nil {
+			r.route(s.forward)
+		}
 	}
-	if f.next == nil {
-		f.next = newSendTask(in.router, flow, deadline, nil)
-		f.next.gathered = now
+	now, open := time.Now(), make([]*sendTask, 0, 8)
+	for i := range singles {
+		s := &singles[i]
+		if s.forward != nil {
+			continue
+		}
+		at := slices.IndexFunc(open, func(t *sendTask) bool { return t.Flow == s.flow })
+		if at < 0 {
+			at, open = len(open), append(open, s.newTask(r, now))
+		} else if t := open[at]; t.Cost >= taskCost || s.deadline.Sub(t.Deadline).Abs() > deadlineSpread {
+			r.Queue.Submit(&t.Task)
+			open[at] = s.newTask(r, now)
+		}
+		t := open[at]
+		t.count(s.send)
+		t.arrivals = append(t.arrivals, s.arrival)
+		if s.deadline.Before(t.Deadline) {
+			t.Deadline = s.deadline
+		}
 	}
-	t := f.next
-	t.count(a.send)
-	if t.arrivals = append(t.arrivals, a); deadline.Before(t.Deadline) {
-		t.Deadline = deadline
-	}
-	// Only the queue watches deadlines, and it may keep those ahead for MaxWait.
-	if f.queued+len(due) == 0 || t.Cost >= taskCost || t.Deadline.Sub(now) <= admission.MaxWait {
-		due, f.next = append(due, t), nil
-	}
-	f.queued += len(due)
-	in.flows[flow] = f
-	in.mu.Unlock()
-	for _, t := range due {
-		t.submit(now)
+	for _, t := range open {
+		r.Queue.Submit(&t.Task)
 	}
 }
 
-// left notes that a task of single sends has left the queue.
-func (in *intake) left(flow admission.Flow) (next *sendTask) {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	switch f := in.flows[flow]; {
-	case f.next != nil:
-		in.flows[flow] = singles{queued: f.queued}
-		return f.next
-	case f.queued > 1:
-		in.flows[flow] = singles{queued: f.queued - 1}
-	default:
-		delete(in.flows, flow)
-	}
-	return nil
+func (s *single) newTask(r *Router, now time.Time) *sendTask {
+	t := newSendTask(r, s.flow, s.deadline, nil)
+	t.held = now.Sub(s.came)
+	return t
 }

@@ -52,7 +52,7 @@ type Router struct {
 	tickets sync.Map // uint64 to *receipts
 	scouts  sync.Map // ident.Node to *scout
 	windows windows
-	intake  intake
+	singles gatherer[single]
 	finder  *finder
 	feeds   *host.Feeds
 
@@ -71,7 +71,7 @@ type Router struct {
 func New(c Config) *Router {
 	r := &Router{Config: c, feeds: host.NewFeeds(c.Host), late: newLateHosts(c.Transport)}
 	r.finder = newFinder(r)
-	r.intake.router, r.intake.flows = r, map[admission.Flow]singles{}
+	r.singles.pass = func(group []single) { sortSingles(r, group) }
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	c.Transport.HandleCall(transport.KindActor, r.handle)
 	c.Transport.HandleCall(transport.KindDetour, r.passOn)

@@ -23,17 +23,20 @@ func (r *Router) Send(sends []*api.Send, deadline time.Time, done func(int, api.
 			continue
 		}
 		s.Request = cmp.Or(s.Request, s.Attempt.Stamp(drawn+uint64(i)))
-		if slice := s.Actor().Slice(); !ready || !r.Host.Hosts(slice) {
-			r.route(request.call(i, s, slice))
-		} else {
+		switch slice := s.Actor().Slice(); {
+		case ready && r.Host.Hosts(slice):
 			if local == nil {
 				local = make([]arrival, 0, len(sends)-i)
 			}
 			local = append(local, arrival{send: s, slice: slice, origin: request, place: int32(i)})
+		case len(sends) == 1:
+			r.singles.add(single{forward: request.call(i, s, slice)}, request.began)
+		default:
+			r.route(request.call(i, s, slice))
 		}
 	}
 	if len(local) > 0 {
-		r.intake.admit(r.Self, local, deadline)
+		admitSends(r, r.Self, local, request.began, deadline)
 	}
 }
 

@@ -41,8 +41,7 @@ type sendTask struct {
 	router   *Router
 	arrivals []arrival
 	refused  *refusals     // of the batch that it is a part of; nil for single sends
-	gathered time.Time     // when the first single send came
-	held     time.Duration // from then until it entered the queue
+	held     time.Duration // from when the first single send came until it entered the queue
 	batch    host.Batch
 }
 
@@ -62,18 +61,8 @@ func (t *sendTask) count(s *api.Send) {
 	t.Bytes += callOverhead + size
 }
 
-func (t *sendTask) submit(now time.Time) {
-	t.held = now.Sub(t.gathered)
-	t.router.Queue.Submit(&t.Task)
-}
-
 func (t *sendTask) start(waited time.Duration, refusal *api.Error) {
 	r := t.router
-	if t.refused == nil {
-		if next := r.intake.left(t.Flow); next != nil {
-			defer next.submit(time.Now())
-		}
-	}
 	var shard ident.Range
 	var unsaved time.Duration
 	sends := make([]*api.Send, 0, len(t.arrivals))

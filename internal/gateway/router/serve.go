@@ -69,7 +69,7 @@ func (r *Router) admit(from ident.Node, request *pb.Request, deadline time.Time,
 		r.serveDelivery(from, request, deadline, done)
 		return
 	} else if request.GetSend() != nil {
-		r.intake.admit(from, []arrival{{send: decodeSend(request), slice: slice, origin: peerCall(done)}}, deadline)
+		admitSends(r, from, []arrival{{send: decodeSend(request), slice: slice, origin: peerCall(done)}}, time.Now(), deadline)
 		return
 	}
 	size := request.SizeVT()
