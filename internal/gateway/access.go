@@ -58,7 +58,7 @@ func (g *Gateway) authorize(x *exchange, a audience) *api.Error {
 		if x.grant = everything; a == anyone {
 			return nil
 		}
-		return g.checkBrowser(x.r)
+		return browserGuard{g.Hosts, g.Origins}.checkBrowser(x.r)
 	}
 	if x.grant = g.Keys.Grant(x.token()); x.grant == nil && x.unread {
 		_ = http.NewResponseController(x.w).SetReadDeadline(time.Now().Add(strangerPatience))

@@ -28,8 +28,15 @@ const maxHolderBytes = 64
 
 var typeRows = []string{"application/octet-stream"}
 
+// backupRoutes serves /v1/backup and /v1/restore.
+type backupRoutes struct {
+	Backups Backups
+	Speaks  func(version uint32) bool
+	status  func(*exchange) error // answers with the cluster's
+}
+
 // markShard serves POST /v1/backup/mark.
-func (g *Gateway) markShard(x *exchange) error {
+func (g backupRoutes) markShard(x *exchange) error {
 	var mark api.Mark
 	if err := x.readOrder(&mark, `{"slice": N, "epoch": N}`); err != nil {
 		return err
@@ -57,7 +64,7 @@ func (g *Gateway) markShard(x *exchange) error {
 }
 
 // holdCuts serves POST /v1/backup/hold.
-func (g *Gateway) holdCuts(x *exchange) error {
+func (g backupRoutes) holdCuts(x *exchange) error {
 	var hold api.Hold
 	if err := x.readOrder(&hold, `{"epoch": N, "release": true or false}`); err != nil {
 		return err
@@ -75,7 +82,7 @@ func (g *Gateway) holdCuts(x *exchange) error {
 }
 
 // readCut serves POST /v1/backup/rows.
-func (g *Gateway) readCut(x *exchange) error {
+func (g backupRoutes) readCut(x *exchange) error {
 	var page api.CutPage
 	if err := x.readOrder(&page, `{"epoch": N, "cut": CUT, "after": KEY}`); err != nil {
 		return err
@@ -95,7 +102,7 @@ func (g *Gateway) readCut(x *exchange) error {
 }
 
 // loadRows serves POST /v1/restore/rows.
-func (g *Gateway) loadRows(x *exchange) error {
+func (g backupRoutes) loadRows(x *exchange) error {
 	query := x.r.URL.Query()
 	slice, badSlice := strconv.ParseUint(query.Get("slice"), 10, 14)
 	age, badAge := strconv.ParseUint(query.Get("age_ms"), 10, 42)
@@ -121,7 +128,7 @@ func (g *Gateway) loadRows(x *exchange) error {
 }
 
 // finishRestore serves POST /v1/restore/finish.
-func (g *Gateway) finishRestore(x *exchange) error {
+func (g backupRoutes) finishRestore(x *exchange) error {
 	var request struct {
 		Backup string `json:"backup"`
 	}

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"net/url"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
@@ -27,8 +28,15 @@ type Browser interface {
 
 const maxCursor = 1 << 10
 
+// browseRoutes serves lists of actors, and of what one actor holds.
+type browseRoutes struct {
+	catalog
+	Browser   Browser
+	Histories func() (ident.History, []ident.History)
+}
+
 // listActors serves GET /v1/actors/{type}.
-func (g *Gateway) listActors(x *exchange) error {
+func (g browseRoutes) listActors(x *exchange) error {
 	if _, err := g.checkType(x.actor.Type); err != nil {
 		return err
 	}
@@ -52,7 +60,7 @@ func (g *Gateway) listActors(x *exchange) error {
 }
 
 // listStates serves GET /v1/states/{type}.
-func (g *Gateway) listStates(x *exchange) error {
+func (g browseRoutes) listStates(x *exchange) error {
 	_, unknown := g.checkType(x.actor.Type)
 	scope := x.grant.KeyPrefixes.Scope()
 	after, limit, bad := scopedPageQuery(x.r.URL.RawQuery, scope)
@@ -78,7 +86,7 @@ func (g *Gateway) listStates(x *exchange) error {
 }
 
 // pending serves GET /v1/actors/{type}/{key}/pending.
-func (g *Gateway) pending(x *exchange) error {
+func (g browseRoutes) pending(x *exchange) error {
 	if _, err := g.checkActor(x.actor); err != nil {
 		return err
 	}
@@ -86,7 +94,7 @@ func (g *Gateway) pending(x *exchange) error {
 }
 
 // items serves GET /v1/actors/{type}/{key}/collections/{name}.
-func (g *Gateway) items(x *exchange) error {
+func (g browseRoutes) items(x *exchange) error {
 	typ, err := g.checkActor(x.actor)
 	if err != nil {
 		return err
@@ -104,6 +112,15 @@ func (g *Gateway) items(x *exchange) error {
 		page.Outlines = writers.JSON()
 		return page, err
 	})
+}
+
+// nameHistory has a page of a listing say which history it is of, since a cursor is good in any.
+// It comes after the read, which may have waited through a recovery.
+func (g browseRoutes) nameHistory(x *exchange) {
+	if g.Histories != nil {
+		now, _ := g.Histories()
+		x.w.Header()[api.HeaderHistory] = []string{strconv.FormatUint(uint64(now), 16)}
+	}
 }
 
 // scopedPageQuery is [pageQuery] for a list that has only a token's keys.

@@ -16,8 +16,15 @@ type Calls interface {
 	EndCall(ctx context.Context, a ident.Actor, order api.EndCall) error
 }
 
+// callRoutes serves /v1/calls.
+type callRoutes struct {
+	Calls    Calls
+	Parking  Parking
+	Operator Operator
+}
+
 // listCalls serves GET /v1/calls.
-func (g *Gateway) listCalls(x *exchange) error {
+func (g callRoutes) listCalls(x *exchange) error {
 	query := x.r.URL.Query()
 	after, failing := query.Get("after"), query.Get("failing")
 	if len(after) > maxStuckName {
@@ -31,14 +38,14 @@ func (g *Gateway) listCalls(x *exchange) error {
 }
 
 // callKeys serves GET /v1/calls/keys.
-func (g *Gateway) callKeys(x *exchange) error {
+func (g callRoutes) callKeys(x *exchange) error {
 	return respondWith(x, func(ctx context.Context) (api.CallKeys, error) {
 		return g.Calls.CallKeys(ctx, x.r.URL.Query().Get("after"))
 	})
 }
 
 // endCall serves POST /v1/calls/answer, or POST /v1/calls/skip.
-func (g *Gateway) endCall(answer bool) func(*exchange) error {
+func (g callRoutes) endCall(answer bool) func(*exchange) error {
 	form := `{"actor": "TYPE/KEY", "id": ID}`
 	if answer {
 		form = `{"actor": "TYPE/KEY", "id": ID}, and either "reply": JSON or "refusal": REASON`
@@ -63,7 +70,7 @@ func (g *Gateway) endCall(answer bool) func(*exchange) error {
 }
 
 // releaseCalls serves POST /v1/calls/release.
-func (g *Gateway) releaseCalls(x *exchange) error {
+func (g callRoutes) releaseCalls(x *exchange) error {
 	var order api.ReleaseCalls
 	if err := x.readOrder(&order, `{"hold": ID, "settled": false}, or {"service": NAME, "since_ms": DATE}`); err != nil {
 		return err

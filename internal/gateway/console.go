@@ -13,8 +13,10 @@ type Monitor interface {
 	Vitals(context.Context) (*api.Vitals, error)
 }
 
+type vitalsRoute struct{ Monitor Monitor }
+
 // vitals serves GET /v1/cluster/vitals.
-func (g *Gateway) vitals(x *exchange) error {
+func (g vitalsRoute) vitals(x *exchange) error {
 	ctx, cancel := x.workContext()
 	defer cancel()
 	v, err := g.Monitor.Vitals(ctx)

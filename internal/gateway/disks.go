@@ -13,7 +13,7 @@ type Disks interface {
 }
 
 // vouchAll serves POST /v1/cluster/vouch-all.
-func (g *Gateway) vouchAll(x *exchange) error {
+func (g operatorRoutes) vouchAll(x *exchange) error {
 	var request api.VouchAll
 	if err := x.readOrder(&request, `{} to list the nodes that wait, or {"confirm": true} to vouch for them`); err != nil {
 		return err
@@ -24,7 +24,7 @@ func (g *Gateway) vouchAll(x *exchange) error {
 }
 
 // changeSettings serves POST /v1/cluster/settings.
-func (g *Gateway) changeSettings(x *exchange) error {
+func (g operatorRoutes) changeSettings(x *exchange) error {
 	const form = `{"disks_never_restored": true or false}, or {"retention_ms": N}`
 	var request api.Settings
 	if err := x.readOrder(&request, form); err != nil {

@@ -34,7 +34,7 @@ func (g *Gateway) parseErasure(x *exchange) (*api.Send, *api.Error) {
 	if x.r.URL.RawQuery != "" || x.r.URL.ForceQuery { // it may be the rest of a key that was not escaped, and another actor would be erased
 		return nil, invalid("an erasure takes no query; a '?' in a key is written %%3F")
 	}
-	_, actorErr := g.checkActor(x.actor)
+	_, actorErr := catalog{g.Types}.checkActor(x.actor)
 	if err := cmp.Or(actorErr, idErr, setAfter(s, x.r.Header[api.HeaderAfter]), checkAfter(s), x.memory.grow(requestCost+sendCost)); err != nil {
 		return nil, err
 	}

@@ -24,7 +24,10 @@ const (
 
 // feedRoute serves POST /v1/feed.
 type feedRoute struct {
-	*Gateway
+	catalog
+	Watchers      int
+	watchers      *watchers
+	admit         func(x *exchange, bytes int) *api.Error
 	feed          *feed.Feed
 	turns, actors prometheus.Counter
 	waiting       prometheus.Gauge
@@ -36,7 +39,8 @@ func newFeedRoute(g *Gateway) *feedRoute {
 		Name: "keelhaul_feed_records_total", Help: "Records that this node has given to readers of the feed: turns, and the actors of copies.",
 	}, []string{"kind"})
 	return &feedRoute{
-		Gateway: g, feed: feed.New(g.Feeds), turns: records.WithLabelValues("turn"), actors: records.WithLabelValues("actor"),
+		catalog: catalog{g.Types}, Watchers: g.Watchers, watchers: &g.watchers, admit: g.admit,
+		feed: feed.New(g.Feeds), turns: records.WithLabelValues("turn"), actors: records.WithLabelValues("actor"),
 		waiting: with.NewGauge(prometheus.GaugeOpts{Name: "keelhaul_feed_long_polls", Help: "Requests for the feed that are under way and may wait."}),
 	}
 }

@@ -71,15 +71,6 @@ func (g *Gateway) historyOf(x *exchange) (ident.History, *api.Error) {
 	return cmp.Or(named, seen), cmp.Or(badNamed, badSeen)
 }
 
-// nameHistory has a page of a listing say which history it is of, since a cursor is good in any.
-// It comes after the read, which may have waited through a recovery.
-func (g *Gateway) nameHistory(x *exchange) {
-	if g.Histories != nil {
-		now, _ := g.Histories()
-		x.w.Header()[api.HeaderHistory] = []string{strconv.FormatUint(uint64(now), 16)}
-	}
-}
-
 func historyIn(x *exchange, header string) (ident.History, *api.Error) {
 	text, err := optionalHeader(x.r.Header, header)
 	if text == "" || err != nil {

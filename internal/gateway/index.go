@@ -27,12 +27,13 @@ const foundCost = 1 << 10
 
 // indexRoutes serves what lies below /v1/indexes/.
 type indexRoutes struct {
-	*Gateway
+	catalog
+	Indexes     Indexes
 	list, query *route
 }
 
-func newIndexRoutes(g *Gateway, get func(string, func(*exchange) error) *route) *indexRoutes {
-	rs := &indexRoutes{Gateway: g}
+func newIndexRoutes(types catalog, indexes Indexes, get func(string, func(*exchange) error) *route) *indexRoutes {
+	rs := &indexRoutes{catalog: types, Indexes: indexes}
 	rs.list, rs.query = get("index", rs.serveList).to(typeReaders), get("index", rs.serveQuery).to(typeReaders)
 	return rs
 }

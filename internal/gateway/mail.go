@@ -7,12 +7,12 @@ import (
 )
 
 // listForgotten serves GET /v1/mail.
-func (g *Gateway) listForgotten(x *exchange) error {
+func (g parkedRoutes) listForgotten(x *exchange) error {
 	return g.forgotten(x, x.r.URL.Query().Get("after"), nil)
 }
 
 // releaseMail serves POST /v1/mail/release.
-func (g *Gateway) releaseMail(x *exchange) error {
+func (g parkedRoutes) releaseMail(x *exchange) error {
 	var order api.MailRelease
 	if err := x.readOrder(&order, `{"history": ID, "after": NEXT, "traced": false}`); err != nil {
 		return err
@@ -20,7 +20,7 @@ func (g *Gateway) releaseMail(x *exchange) error {
 	return g.forgotten(x, order.After, &order)
 }
 
-func (g *Gateway) forgotten(x *exchange, after string, release *api.MailRelease) error {
+func (g parkedRoutes) forgotten(x *exchange, after string, release *api.MailRelease) error {
 	if len(after) > maxStuckName {
 		return invalid(`"after" must be the "next" of an earlier page`)
 	}

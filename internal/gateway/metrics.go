@@ -74,17 +74,23 @@ func withoutSteps(all prometheus.Gatherer) prometheus.GathererFunc {
 	}
 }
 
-func (g *Gateway) scrape(x *exchange) error {
+// metricRoutes serves /metrics.
+type metricRoutes struct {
+	metrics  *metrics
+	accounts *admission.Accounts[string, account]
+}
+
+func (g metricRoutes) scrape(x *exchange) error {
 	if x.r.URL.Query().Get("steps") == "true" {
 		return g.export(x, g.metrics.withSteps)
 	}
 	return g.export(x, g.metrics.exporter)
 }
 
-func (g *Gateway) scrapeRuntime(x *exchange) error { return g.export(x, g.metrics.runtime) }
+func (g metricRoutes) scrapeRuntime(x *exchange) error { return g.export(x, g.metrics.runtime) }
 
 // export serves a page of metrics. The answer is made first, so that a slow reader holds only its bytes.
-func (g *Gateway) export(x *exchange, exporter http.Handler) error {
+func (g metricRoutes) export(x *exchange, exporter http.Handler) error {
 	page := g.gather(x, exporter)
 	if err := x.memory.holdReport(page.Len()); err != nil {
 		return err
@@ -94,7 +100,7 @@ func (g *Gateway) export(x *exchange, exporter http.Handler) error {
 	return nil
 }
 
-func (g *Gateway) gather(x *exchange, exporter http.Handler) *recording {
+func (g metricRoutes) gather(x *exchange, exporter http.Handler) *recording {
 	turn := &g.accounts.Of(x.caller.Token).gathering
 	turn.Lock()
 	defer turn.Unlock()

@@ -38,8 +38,15 @@ func (x *exchange) readOrderUpTo(limit int, request any, form string) error {
 	return nil
 }
 
+// operatorRoutes serves the orders that change the cluster.
+type operatorRoutes struct {
+	Operator Operator
+	Disks    Disks
+	status   func(*exchange) error // answers with the cluster's
+}
+
 // changeNode serves POST /v1/cluster/nodes.
-func (g *Gateway) changeNode(x *exchange) error {
+func (g operatorRoutes) changeNode(x *exchange) error {
 	var change api.NodeChange
 	if err := x.readOrder(&change, `{"name": NAME, "action": "drain", "resume" or "remove"}`); err != nil {
 		return err
@@ -53,7 +60,7 @@ func (g *Gateway) changeNode(x *exchange) error {
 }
 
 // recoverShards serves POST /v1/cluster/recover.
-func (g *Gateway) recoverShards(x *exchange) error {
+func (g operatorRoutes) recoverShards(x *exchange) error {
 	var request api.Recover
 	if err := x.readOrder(&request, `{} to see the plan, or {"confirm": ...} to carry it out, and perhaps "old_folders", "members_gone", "overwrite" and "tokens_above"`); err != nil {
 		return err

@@ -20,8 +20,11 @@ type Parking interface {
 // maxStuckName bounds a cursor, an address or an id. Real ones are far shorter.
 const maxStuckName = 1 << 10
 
+// parkedRoutes serves the messages that wait for an operator.
+type parkedRoutes struct{ Parking Parking }
+
 // listStuck serves GET /v1/parked, or GET /v1/refused.
-func (g *Gateway) listStuck(refused bool) func(*exchange) error {
+func (g parkedRoutes) listStuck(refused bool) func(*exchange) error {
 	return func(x *exchange) error {
 		after := x.r.URL.Query().Get("after")
 		if len(after) > maxStuckName {
@@ -34,7 +37,7 @@ func (g *Gateway) listStuck(refused bool) func(*exchange) error {
 }
 
 // showParked serves GET /v1/parked/message.
-func (g *Gateway) showParked(x *exchange) error {
+func (g parkedRoutes) showParked(x *exchange) error {
 	query := x.r.URL.Query()
 	actor, err := checkParked(query.Get("actor"), query.Get("id"))
 	if err != nil {
@@ -46,7 +49,7 @@ func (g *Gateway) showParked(x *exchange) error {
 }
 
 // unpark serves POST /v1/parked/retry, or POST /v1/parked/skip.
-func (g *Gateway) unpark(skip bool) func(*exchange) error {
+func (g parkedRoutes) unpark(skip bool) func(*exchange) error {
 	return func(x *exchange) error {
 		var order api.Unpark
 		if err := x.readOrder(&order, `{"actor": "TYPE/KEY", "id": ID}`); err != nil {

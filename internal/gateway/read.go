@@ -17,8 +17,16 @@ const (
 	maxHistoryBytes = limits.HistoryFull
 )
 
+// readRoutes serves an actor's state, history and placement.
+type readRoutes struct {
+	catalog
+	turnReader
+	Cluster Cluster
+	admit   func(x *exchange, bytes int) *api.Error
+}
+
 // read serves GET /v1/actors/{type}/{key}.
-func (g *Gateway) read(x *exchange) error {
+func (g readRoutes) read(x *exchange) error {
 	if _, err := g.checkActor(x.actor); err != nil {
 		return err
 	}
@@ -57,7 +65,7 @@ func (p *parts) addOutlines(writers *api.Writers) {
 var errReadTimedOut = api.Errorf(api.CodeUnavailable, "the actor's host did not answer in time; retry")
 
 // readState waits for the actor's state, for as long as the cluster may work on it.
-func (g *Gateway) readState(x *exchange, writers *api.Writers) api.ReadResult {
+func (g readRoutes) readState(x *exchange, writers *api.Writers) api.ReadResult {
 	answered := make(chan api.ReadResult, 1)
 	g.Actors.Read(x.actor, x.caller, writers, x.work, func(r api.ReadResult) {
 		if !x.memory.hasRoom(len(r.State.State)) {
@@ -77,7 +85,7 @@ func (g *Gateway) readState(x *exchange, writers *api.Writers) api.ReadResult {
 
 // history serves GET /v1/actors/{type}/{key}/history. Pages join up without a
 // seam, because a committed turn never changes, unless a forced recovery loses it (rewound.go).
-func (g *Gateway) history(x *exchange) error {
+func (g readRoutes) history(x *exchange) error {
 	if _, err := g.checkActor(x.actor); err != nil {
 		return err
 	}
@@ -169,7 +177,7 @@ func positive(query url.Values, name string, otherwise int64) (int64, *api.Error
 }
 
 // placement serves GET /v1/actors/{type}/{key}/placement.
-func (g *Gateway) placement(x *exchange) error {
+func (g readRoutes) placement(x *exchange) error {
 	if _, err := g.checkActor(x.actor); err != nil {
 		return err
 	}

@@ -18,7 +18,10 @@ type Redos interface {
 }
 
 // redoRoutes serves GET /v1/turns and POST /v1/redo.
-type redoRoutes struct{ *Gateway }
+type redoRoutes struct {
+	catalog
+	Parking Parking
+}
 
 func (g redoRoutes) search(x *exchange) error {
 	query := x.r.URL.Query()

@@ -24,7 +24,15 @@ import (
 // anyRecoveries is the count of a position in the history as that now is.
 const anyRecoveries = math.MaxUint32
 
-func (g *Gateway) countRecoveries(a ident.Actor) uint32 {
+// turnReader reads an actor's history, and finds out whether a recovery has taken back what its caller has seen.
+type turnReader struct {
+	Actors     Actors
+	Browser    Browser
+	Recoveries func(ident.Actor) uint32
+	TokenFloor func() ident.Token
+}
+
+func (g turnReader) countRecoveries(a ident.Actor) uint32 {
 	if g.Recoveries == nil {
 		return 0
 	}
@@ -33,7 +41,7 @@ func (g *Gateway) countRecoveries(a ident.Actor) uint32 {
 
 // recoveriesBefore is how many recoveries are known to have come before an actor's turn with that token.
 // A dated token shows only whether it followed the latest.
-func (g *Gateway) recoveriesBefore(a ident.Actor, t ident.Token) uint32 {
+func (g turnReader) recoveriesBefore(a ident.Actor, t ident.Token) uint32 {
 	count := g.countRecoveries(a) // first, so that it is no later than the floor
 	switch {
 	case g.TokenFloor == nil || g.TokenFloor() == 0:
@@ -59,7 +67,7 @@ func (w *watcher) eventID(last ident.Position) string {
 }
 
 // recoveriesOf returns the count as of which a request's position is meant.
-func (g *Gateway) recoveriesOf(r *http.Request) (uint32, *api.Error) {
+func (g turnReader) recoveriesOf(r *http.Request) (uint32, *api.Error) {
 	text, bad := optionalHeader(r.Header, api.HeaderRecoveries)
 	if bad != nil {
 		return 0, bad
@@ -121,7 +129,7 @@ func (w *watcher) locate(ctx context.Context) (err error) {
 }
 
 // tokenAt returns the token of the turn at a position, or zero if the history has none there.
-func (g *Gateway) tokenAt(ctx context.Context, a ident.Actor, p ident.Position) (ident.Token, error) {
+func (g turnReader) tokenAt(ctx context.Context, a ident.Actor, p ident.Position) (ident.Token, error) {
 	page, err := g.Actors.History(ctx, a, p, 1)
 	if err != nil || len(page.Turns) == 0 || page.Turns[0].Position != p {
 		return 0, err
@@ -131,7 +139,7 @@ func (g *Gateway) tokenAt(ctx context.Context, a ident.Actor, p ident.Position) 
 
 // historyAfter reads a page of a history, and fails if the turn before it, which had the given token, may have been lost,
 // or if the page does not go on from that. An empty page is checked too, or its reader would take what it has for the whole.
-func (g *Gateway) historyAfter(ctx context.Context, a ident.Actor, last ident.Position, token ident.Token, limit int) (api.History, error) {
+func (g turnReader) historyAfter(ctx context.Context, a ident.Actor, last ident.Position, token ident.Token, limit int) (api.History, error) {
 	page, err := g.Actors.History(ctx, a, last+1, limit)
 	if err != nil || token == 0 || len(page.Turns) > 0 && page.Turns[0].Token == token && page.Turns[0].Position == last+1 {
 		return page, err

@@ -34,14 +34,17 @@ func optionalHeader(h http.Header, name string) (string, *api.Error) {
 	}
 }
 
-func (g *Gateway) checkType(name string) (*app.Type, *api.Error) {
+// catalog checks addresses against the program's actor types.
+type catalog struct{ Types app.Registry }
+
+func (g catalog) checkType(name string) (*app.Type, *api.Error) {
 	if typ := g.Types[name]; typ != nil {
 		return typ, nil
 	}
 	return nil, api.Errorf(api.CodeUnknownType, "there is no actor type %.64q; this program has %q", name, slices.Sorted(maps.Keys(g.Types)))
 }
 
-func (g *Gateway) checkActor(a ident.Actor) (*app.Type, *api.Error) {
+func (g catalog) checkActor(a ident.Actor) (*app.Type, *api.Error) {
 	typ, err := g.checkType(a.Type)
 	if err != nil {
 		return nil, err
@@ -57,7 +60,7 @@ func checkKey(key string) *api.Error {
 }
 
 // checkAddress checks that an actor has such a message, and takes it from clients.
-func (g *Gateway) checkAddress(a ident.Actor, message string) *api.Error {
+func (g catalog) checkAddress(a ident.Actor, message string) *api.Error {
 	typ, err := g.checkActor(a)
 	if err != nil {
 		return err
@@ -77,7 +80,7 @@ func (g *Gateway) checkEnvelope(x *exchange, s *api.Send) *api.Error {
 	if err := x.needSend(s); err != nil {
 		return err
 	}
-	switch s.Rejection = g.checkAddress(s.Actor(), s.Message); {
+	switch s.Rejection = (catalog{g.Types}).checkAddress(s.Actor(), s.Message); {
 	case s.Rejection != nil && (g.Receipts == nil || !mayHaveBeenTaken(s)):
 		return s.Rejection
 	case !api.ValidID(s.ID):

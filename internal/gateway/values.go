@@ -15,8 +15,11 @@ type Stored interface {
 	Leftovers(ctx context.Context, after string) (api.Leftovers, error)
 }
 
+// valueRoutes serves /v1/values.
+type valueRoutes struct{ Stored Stored }
+
 // census serves GET /v1/values.
-func (g *Gateway) census(x *exchange) error {
+func (g valueRoutes) census(x *exchange) error {
 	var refs [][]byte
 	if query := x.r.URL.Query(); query.Has("schemas") {
 		for text := range strings.SplitSeq(query.Get("schemas"), ",") {
@@ -30,7 +33,7 @@ func (g *Gateway) census(x *exchange) error {
 }
 
 // leftovers serves GET /v1/values/old.
-func (g *Gateway) leftovers(x *exchange) error {
+func (g valueRoutes) leftovers(x *exchange) error {
 	return respondWith(x, func(ctx context.Context) (api.Leftovers, error) {
 		return g.Stored.Leftovers(ctx, x.r.URL.Query().Get("after"))
 	})

@@ -39,7 +39,8 @@ const (
 // It fetches a page only when the client has taken the last. A slow client falls
 // behind in the history, not in anyone's memory.
 type watcher struct {
-	*Gateway
+	turnReader
+	Cluster    Cluster
 	x          *exchange
 	silence    time.Duration
 	next       ident.Position
@@ -50,8 +51,17 @@ type watcher struct {
 	limit      int            // of the next page
 }
 
+// watchRoute begins a [watcher] for each request that there is room for.
+type watchRoute struct {
+	catalog
+	turnReader
+	Cluster  Cluster
+	Watchers int
+	watchers *watchers
+}
+
 // watch serves GET /v1/actors/{type}/{key}/watch.
-func (g *Gateway) watch(x *exchange) error {
+func (g watchRoute) watch(x *exchange) error {
 	if _, err := g.checkActor(x.actor); err != nil {
 		return err
 	}
@@ -83,8 +93,9 @@ func (g *Gateway) watch(x *exchange) error {
 	defer leave()
 	x.r = x.r.WithContext(ctx)
 	w := &watcher{
-		Gateway: g, x: x, silence: min(max(x.work.Sub(x.start), minSilence), maxSilence),
-		next: next, token: token, recoveries: recoveries, limit: maxWatchPage,
+		turnReader: g.turnReader, Cluster: g.Cluster, x: x,
+		silence: min(max(x.work.Sub(x.start), minSilence), maxSilence),
+		next:    next, token: token, recoveries: recoveries, limit: maxWatchPage,
 	}
 
 	// What goes wrong from the start is told by the status.
@@ -110,14 +121,17 @@ func (g *Gateway) watch(x *exchange) error {
 // peek answers with the first event of a watch without a position, and ends. Clients ask
 // several nodes for that at once, so it takes no watcher's place.
 // One that asks late says how long ago its watch began.
-func (g *Gateway) peek(x *exchange) (err error) {
+func (g watchRoute) peek(x *exchange) (err error) {
 	agoMs, bad := positive(x.r.URL.Query(), "ago_ms", 0)
 	if bad != nil {
 		return bad
 	}
 	ctx, cancel := x.workContext()
 	defer cancel()
-	peeker := &watcher{Gateway: g, x: x, silence: minSilence, recoveries: g.countRecoveries(x.actor)}
+	peeker := &watcher{
+		turnReader: g.turnReader, Cluster: g.Cluster, x: x,
+		silence: minSilence, recoveries: g.countRecoveries(x.actor),
+	}
 	var reached ident.Position
 	if agoMs == 0 {
 		reached, err = g.Browser.Await(ctx, x.actor, 0)

@@ -35,7 +35,7 @@ func (x *exchange) token() string {
 
 // describeWebhook serves GET. A client needs to know a message's id and key before it sends it, to keep order and to settle doubts.
 func (g *Gateway) describeWebhook(x *exchange) error {
-	if err := cmp.Or(x.needMessage(x.actor.Type, x.message), g.checkAddress(ident.Actor{Type: x.actor.Type, Key: "any"}, x.message)); err != nil {
+	if err := cmp.Or(x.needMessage(x.actor.Type, x.message), catalog{g.Types}.checkAddress(ident.Actor{Type: x.actor.Type, Key: "any"}, x.message)); err != nil {
 		return err
 	}
 	return x.respond(g.webhooks[webhookName{x.actor.Type, x.message}])
@@ -69,7 +69,7 @@ func (g *Gateway) parseWebhook(x *exchange, s *api.Send) (_ *api.Send, err *api.
 	if err := x.needMessage(s.Type, s.Message); err != nil {
 		return nil, err
 	} else if x.webhook && hook.KeyFrom == "" {
-		return nil, cmp.Or(g.checkAddress(ident.Actor{Type: s.Type, Key: "any"}, s.Message),
+		return nil, cmp.Or(catalog{g.Types}.checkAddress(ident.Actor{Type: s.Type, Key: "any"}, s.Message),
 			invalid("%q does not take its actor's key from its body: register it with actor.KeyFrom, or send it to /v1/actors/%s/KEY/%s", s.Message, s.Type, s.Message))
 	} else if x.webhook && hook.IDFrom != "" {
 		s.ID = "" // a sender that knows nothing of us may have a use of its own for that header
