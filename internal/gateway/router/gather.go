@@ -67,8 +67,10 @@ func (g *gatherer[T]) release() {
 	g.waiting, g.spare = g.spare, nil
 	g.mu.Unlock()
 
-	g.pass(group)
-	clear(group)
+	if len(group) > 0 {
+		g.pass(group)
+		clear(group)
+	}
 
 	g.mu.Lock()
 	defer g.mu.Unlock()

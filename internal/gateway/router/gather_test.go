@@ -26,7 +26,7 @@ func TestOnlyWhatComesAtAHighRateIsGathered(t *testing.T) {
 			}
 			groups := make(chan []item, items+1)
 			g := gatherer[item]{pass: func(group []item) {
-				if len(group) > 0 && time.Since(group[0].came) > c.longestDelay {
+				if time.Since(group[0].came) > c.longestDelay {
 					t.Errorf("with gaps of %v, one waited for %v", c.gap, time.Since(group[0].came))
 				}
 				groups <- slices.Clone(group)
