@@ -26,4 +26,10 @@ var _ = guard([]safeguard{
 		find: "return g.count > worthGathering", put: "return BROKEN || g.count > worthGathering",
 		pkg: "internal/gateway/router", test: "TestOnlyWhatComesAtAHighRateIsGathered", unseen: "it costs only time",
 	},
+	{
+		name: "gather: one caller's time-out does not become another's",
+		file: "internal/gateway/router/intake.go",
+		find: "return latest.Sub(earliest) <=", put: "return BROKEN || latest.Sub(earliest) <=",
+		pkg: "internal/gateway/router", test: "TestAJoinedSendKeepsNearlyAllOfItsTime", unseen: "it costs only a retry",
+	},
 })

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/keelhaul/keelhaul/internal/admission"
 )
 
 func TestOnlyWhatComesAtAHighRateIsGathered(t *testing.T) {
@@ -55,5 +57,28 @@ func TestOnlyWhatComesAtAHighRateIsGathered(t *testing.T) {
 				t.Errorf("with gaps of %v, %d went on", c.gap, next)
 			}
 		})
+	}
+}
+
+func TestAJoinedSendKeepsNearlyAllOfItsTime(t *testing.T) {
+	for _, c := range []struct {
+		timeoutsMs []int
+		joined     int
+	}{
+		{[]int{2000, 1990, 2010, 2000}, 4},
+		{[]int{2000, 1985, 1970, 1955}, 2}, // each is close to the one before
+		{[]int{2000, 2015, 2030}, 2},
+		{[]int{20, 1}, 1},
+		{[]int{1, 20}, 1},
+	} {
+		now := time.Now()
+		deadline := func(i int) time.Time { return now.Add(time.Duration(c.timeoutsMs[i]) * time.Millisecond) }
+		task, joined := newSendTask(nil, admission.Flow{}, deadline(0), nil), 1
+		for ; joined < len(c.timeoutsMs) && task.suits(deadline(joined), now); joined++ {
+			task.Deadline, task.latest = task.spanWith(deadline(joined))
+		}
+		if joined != c.joined {
+			t.Errorf("of sends with time-outs of %v ms, %d shared a task, want %d", c.timeoutsMs, joined, c.joined)
+		}
 	}
 }

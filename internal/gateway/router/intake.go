@@ -11,8 +11,10 @@ import (
 const (
 	// taskCost is where a task is cut, so that none overdraws a round of the admission queue by much.
 	taskCost = 128
-	// Sends share a task only if their deadlines are this close. The task has the earliest.
+	// A task has the earliest of its sends' deadlines. That may cost a send at most
+	// deadlineSpread, and at most one in spreadShare of the time that it has left.
 	deadlineSpread = 20 * time.Millisecond
+	spreadShare    = 16
 )
 
 // single is a send that has come alone: in a request of its own, or from another node.
@@ -59,16 +61,14 @@ func sortSingles(r *Router, singles []single) {
 		at := slices.IndexFunc(open, func(t *sendTask) bool { return t.Flow == s.flow })
 		if at < 0 {
 			at, open = len(open), append(open, s.newTask(r, now))
-		} else if t := open[at]; t.Cost >= taskCost || s.deadline.Sub(t.Deadline).Abs() > deadlineSpread {
+		} else if t := open[at]; t.Cost >= taskCost || !t.suits(s.deadline, now) {
 			r.Queue.Submit(&t.Task)
 			open[at] = s.newTask(r, now)
 		}
 		t := open[at]
 		t.count(s.send)
 		t.arrivals = append(t.arrivals, s.arrival)
-		if s.deadline.Before(t.Deadline) {
-			t.Deadline = s.deadline
-		}
+		t.Deadline, t.latest = t.spanWith(s.deadline)
 	}
 	for _, t := range open {
 		r.Queue.Submit(&t.Task)
@@ -79,4 +79,21 @@ func (s *single) newTask(r *Router, now time.Time) *sendTask {
 	t := newSendTask(r, s.flow, s.deadline, nil)
 	t.held = now.Sub(s.came)
 	return t
+}
+
+// spanWith returns the earliest and the latest of a task's deadlines and one more.
+func (t *sendTask) spanWith(deadline time.Time) (earliest, latest time.Time) {
+	switch {
+	case deadline.Before(t.Deadline):
+		return deadline, t.latest
+	case deadline.After(t.latest):
+		return t.Deadline, deadline
+	}
+	return t.Deadline, t.latest
+}
+
+// suits reports whether a send with that deadline may join a task, so that no caller's time-out becomes another's.
+func (t *sendTask) suits(deadline, now time.Time) bool {
+	earliest, latest := t.spanWith(deadline)
+	return latest.Sub(earliest) <= min(deadlineSpread, latest.Sub(now)/spreadShare)
 }

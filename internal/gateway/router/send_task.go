@@ -42,11 +42,12 @@ type sendTask struct {
 	arrivals []arrival
 	refused  *refusals     // of the batch that it is a part of; nil for single sends
 	held     time.Duration // from when the first single send came until it entered the queue
+	latest   time.Time     // of its sends' deadlines
 	batch    host.Batch
 }
 
 func newSendTask(r *Router, flow admission.Flow, deadline time.Time, refused *refusals) *sendTask {
-	t := &sendTask{Task: admission.Task{Flow: flow, Deadline: deadline}, router: r, refused: refused}
+	t := &sendTask{Task: admission.Task{Flow: flow, Deadline: deadline}, router: r, refused: refused, latest: deadline}
 	t.Start = t.start
 	return t
 }
