@@ -37,21 +37,23 @@ func (d *dispatcher) queue(l *line) {
 	if l.queued && l.shard.sender.mayOvertake(l) {
 		l.shard.sender.oldestFirst.note(l)
 	}
-	if l.queued || l.sendable() == nil {
+	waitsInTurn := l.queued && (l.failures == 0 || l.shard.breaker.open || knob("R") == 0)
+	if waitsInTurn || l.retrying || l.sendable() == nil {
 		return
 	}
 	sh := d.routing.find(l.slice)
-	l.queued, l.shard = true, sh
+	l.shard = sh
 	d.backlog.room.charge(l, &sh.sender.share)
 	switch {
 	case sh.breaker.open:
 		d.backlog.room.setStalled(l, true)
-		sh.lines = append(sh.lines, l)
+		l.queued, sh.lines = true, append(sh.lines, l)
 		d.pollLater(sh)
 		return
 	case l.failures > 0:
-		sh.sender.retries = append(sh.sender.retries, l)
+		l.retrying, sh.sender.retries = true, append(sh.sender.retries, l)
 	default:
+		l.queued = true
 		sh.sender.push(sh, l)
 	}
 	d.stir(sh.sender)

@@ -119,7 +119,8 @@ type line struct {
 	share       *share       // that its bytes count for; nil until it is queued
 	counted     *shard       // among whose actors it counts, while something is in flight
 
-	queued    bool // it waits for its shard's turn, or among the retries
+	queued    bool // it waits for its shard's turn
+	retrying  bool // it is among a sender's retries, and keeps any place that it has in turn
 	gapNoted  bool // it is among a sender's gaps
 	resting   bool // it waits for a back-off to end
 	restUntil time.Time

@@ -20,7 +20,7 @@ type agedLine struct {
 func (q *oldestFirst) note(l *line) {
 	if l.oldestFirst == q {
 		return
-	} else if k := l.sendable(); k != nil && k.next != nil {
+	} else if k := l.sendable(); k != nil && (k.next != nil || knob("C") > 0 && &k.founded != l) {
 		l.oldestFirst = q
 		heap.Push(q, agedLine{l, k.number})
 	}

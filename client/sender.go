@@ -3,6 +3,9 @@ package client
 import (
 	"cmp"
 	"math"
+"fmt"
+"os"
+"strconv"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -61,6 +64,9 @@ const (
 type sender struct {
 	window window.Window
 	share  share
+least [2]time.Duration
+leastAt time.Time
+typical time.Duration
 	jammed time.Time     // when an answer last told of a wait beyond the target
 	waited time.Duration // in the host's queue, by its latest answer
 	trip   time.Duration // the rest of a round trip, smoothed
@@ -257,6 +263,9 @@ func (s *sender) linger(room int, now time.Time) (until time.Time) {
 	if s.waited > window.Target/2 {
 		eager = 1
 	}
+	if knob("D") == 1 && min(room, s.queued) >= max(s.window.Size()/4, leastBatch) && s.connecting.Load() == 0 {
+		return now
+	}
 	dialling := s.connecting.Load() > 0
 	if !dialling && (s.requests < eager || min(room, s.queued) >= batchSends) {
 		return now
@@ -287,7 +296,7 @@ func (s *sender) takeRetries(b *batch, limit int, fits func(*line) bool) {
 		l := pop(&s.retries)
 		before := len(b.calls)
 		b.add(l, limit) // if that leaves some, the answer queues it again
-		if l.queued = b.shut && len(b.calls) == before; l.queued {
+		if l.retrying = b.shut && len(b.calls) == before; l.retrying {
 			s.retries = slices.Insert(s.retries, 0, l)
 		}
 	}
@@ -398,7 +407,47 @@ func (s *sender) done(b *batch, f feedback, now time.Time) {
 		return
 	}
 	s.waited = f.waited
-	s.window.Answered(len(b.calls), b.inFlight, s.cautious(f.waited, now), now)
+	if knob("T") > 0 && s.share.bytes%7 >= 0 {
+		fmt.Printf("%p %.2f n %d inflight %d waited %d took %d win %d queued %d trip %d\n", s, float64(now.UnixMilli()%100000)/1000, len(b.calls), b.inFlight, f.waited.Milliseconds(), now.Sub(b.left).Milliseconds(), s.window.Size(), s.queued, s.trip.Milliseconds())
+	}
+	w := f.waited
+	if knob("H") > 0 {
+		s.typical += (w - s.typical) * time.Duration(min(knob("H")*len(b.calls), 2*b.inFlight)) / time.Duration(2*b.inFlight)
+		if !f.refused { w = s.typical }
+	}
+	if k := knob("K"); k > 0 && !f.refused { b.inFlight += k }
+	if knob("G") > 0 && w > window.Target { s.jammed = now }
+	if m := knob("F"); m > 0 && !f.refused {
+		// least wait among the answers of the last m ms
+		if now.Sub(s.leastAt) > time.Duration(m)*time.Millisecond/2 {
+			s.least, s.leastAt = [2]time.Duration{w, s.least[0]}, now
+		}
+		s.least[0] = min(s.least[0], w)
+		if w > window.Target {
+			w = max(window.Target, min(s.least[0], s.least[1]))
+		}
+	}
+	if knob("A") > 0 && w > window.Target && !f.refused {
+		trip := s.trip
+		if knob("A") == 2 { trip = max(now.Sub(b.left)-f.waited, 0) }
+		w = time.Duration(float64(window.Target) * float64(trip+w) / float64(trip+window.Target))
+	}
+	if knob("B") > 0 && w > window.Target && !f.refused {
+		size := s.window.Size()
+		fits := float64(b.inFlight) * float64(window.Target) / float64(min(w, 2*window.Target))
+		if fits < float64(size) {
+			fits = float64(size) + (fits-float64(size))*min(1, float64(knob("B")*len(b.calls))/float64(b.inFlight))
+		}
+		if knob("E") == 0 { s.jammed = now }
+		s.window.Set(len(b.calls), int(fits), now)
+		return
+	}
+	if knob("E") == 0 || knob("E") == 2 && f.refused {
+		w = s.cautious(w, now)
+	} else if knob("E") == 2 {
+		w = max(w, s.cautious(0, now))
+	}
+	s.window.Answered(len(b.calls), b.inFlight, w, now)
 }
 
 // cautious returns the wait by which the window is to be sized. A host that stalls now and then answers some batches
@@ -442,3 +491,12 @@ func pop[T any](queue *[]*T) *T {
 	(*queue)[0], *queue = nil, (*queue)[1:]
 	return first
 }
+
+var knobs = map[string]int{}
+
+func init() {
+	for _, c := range "ABCDEFGHIJKMNOPQRT" {
+		knobs[string(c)], _ = strconv.Atoi(os.Getenv("K" + string(c)))
+	}
+}
+func knob(n string) int { return knobs[n] }

@@ -144,7 +144,8 @@ func (d *dispatcher) try(sh *shard) {
 			sh.promoteLeastTried()
 		}
 		l := pop(&sh.lines)
-		if l.queued = l.sendable() != nil; l.queued { // its callers may have left
+		if l.queued = false; !l.retrying && l.sendable() != nil { // its callers may have left
+			l.retrying = true
 			l.failures = sh.breaker.trials // by which they go round the nodes
 			place := len(sh.sender.retries)
 			if l.head.attempts == 0 { // the retries may be thousands, all of stuck actors

@@ -35,6 +35,9 @@ const (
 type Script struct {
 	// Request may answer a request itself, and then returns true.
 	Request func(node int, w http.ResponseWriter, r *http.Request) bool
+	// Admit stands for a node's queue and its commits. It calls start for each send that it lets through, at any
+	// time, and answers all of them by done. It is the one function that runs beside the others.
+	Admit func(sends []*api.Send, start func(*api.Send, func(api.Result)), done func(int, api.Result))
 	// Before may fail a send before it is looked at, or return [Hang].
 	Before func(node int, s *api.Send) *api.Error
 	// After may change a send's answer, once it has had its effect.

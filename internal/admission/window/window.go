@@ -68,3 +68,5 @@ func (w *Window) Lost(n int) { w.inFlight -= n }
 
 // Restart begins a slow start from that size, for a receiver that has failed or been away.
 func (w *Window) Restart(size int) { w.first, w.size = size, min(w.size, size) }
+
+func (w *Window) Set(n, size int, now time.Time) { w.inFlight -= n; w.size = max(min(w.size, size), 1); w.busy = now }
