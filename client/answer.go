@@ -140,6 +140,9 @@ func (d *dispatcher) land(k *call, o *outcome, out *results) {
 
 // rest holds a line back after a failure. Calls that fail together count once.
 func (d *dispatcher) rest(l *line, asked time.Duration) {
+	if m := knob("P"); m > 0 {
+ asked = min(asked, time.Duration(m)*time.Millisecond)
+}
 	if !l.resting {
 		l.failures++
 	} else if time.Until(l.restUntil) >= asked {

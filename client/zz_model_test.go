@@ -204,7 +204,7 @@ func model(t *testing.T, sc scenario, seed uint64) {
 var wk string
 		for c := range clients {
 			all.Go(func() {
-				cl, _ := client.New(client.Config{URLs: w.URLs[:1], Types: types, Dial: w.Dial, Rand: env.Seeded(seed, uint64(c))})
+				cl, _ := client.New(client.Config{URLs: w.URLs[:1], Types: types, Dial: w.Dial, AttemptTimeout: time.Duration(envInt("ATT", 0))*time.Millisecond, Rand: env.Seeded(seed, uint64(c))})
 				defer cl.Close()
 				r := rand.New(rand.NewPCG(seed, uint64(c)+100))
 				for i := 0; time.Now().Before(began.Add(sc.spell + 6*time.Second)); i++ {
