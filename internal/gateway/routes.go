@@ -43,64 +43,78 @@ func (g *Gateway) newRoutes() routes {
 	post := func(name string, serve func(*exchange) error) *route {
 		return &route{http.MethodPost, serve, g.metrics.forRoute(name), admins}
 	}
+	var (
+		types   = catalog{g.Types}
+		turns   = turnReader{g.Actors, g.Browser, g.Recoveries, g.TokenFloor}
+		reads   = readRoutes{types, turns, g.Cluster, g.admit}
+		watches = watchRoute{types, turns, g.Cluster, g.Watchers, &g.watchers}
+		browse  = browseRoutes{types, g.Browser, g.Histories}
+		redos   = redoRoutes{types, g.Parking}
+		parked  = parkedRoutes{g.Parking}
+		calls   = callRoutes{g.Calls, g.Parking, g.Operator}
+		orders  = operatorRoutes{g.Operator, g.Disks, g.status}
+		backups = backupRoutes{g.Backups, g.Speaks, g.status}
+		values  = valueRoutes{g.Stored}
+		metrics = metricRoutes{g.metrics, &g.accounts}
+	)
 	rs := routes{
 		send:     post("send", g.send).to(senders),
-		read:     get("read", g.read).to(actorReaders),
+		read:     get("read", reads.read).to(actorReaders),
 		erase:    &route{http.MethodDelete, g.erase, g.metrics.forRoute("erase"), erasers},
-		list:     get("list", g.listActors).to(typeReaders),
-		states:   get("states", g.listStates).to(typeReaders),
+		list:     get("list", browse.listActors).to(typeReaders),
+		states:   get("states", browse.listStates).to(typeReaders),
 		unknown:  get("unknown", noSuchRoute).to(anyToken),
-		items:    get("items", g.items).to(actorReaders),
-		indexes:  newIndexRoutes(g, get),
+		items:    get("items", browse.items).to(actorReaders),
+		indexes:  newIndexRoutes(types, g.Indexes, get),
 		webhooks: webhookRoutes{post("webhook", g.send).to(senders), get("webhook_pointers", g.describeWebhook).to(senders)},
 		views: map[string]*route{
-			"history":   get("history", g.history).to(actorReaders),
-			"watch":     get("watch", g.watch).to(actorReaders),
-			"pending":   get("pending", g.pending).to(actorReaders),
-			"placement": get("placement", g.placement).to(actorReaders),
+			"history":   get("history", reads.history).to(actorReaders),
+			"watch":     get("watch", watches.watch).to(actorReaders),
+			"pending":   get("pending", browse.pending).to(actorReaders),
+			"placement": get("placement", reads.placement).to(actorReaders),
 		},
 		fixed: map[string]*route{
 			"/v1/batch":             post("batch", g.batch).to(senders),
 			"/v1/cluster":           get("cluster", g.status).to(anyToken),
 			"/v1/cluster/init":      post("init", g.init),
 			"/v1/cluster/routes":    get("routes", g.shardRoutes).to(anyToken),
-			"/v1/cluster/vitals":    get("vitals", g.vitals).to(readers),
+			"/v1/cluster/vitals":    get("vitals", vitalsRoute{g.Monitor}.vitals).to(readers),
 			"/v1/cluster/vouch":     post("vouch", g.vouch),
-			"/v1/cluster/vouch-all": post("vouch_all", g.vouchAll),
-			"/v1/cluster/settings":  post("settings", g.changeSettings),
-			"/v1/cluster/nodes":     post("nodes", g.changeNode),
-			"/v1/cluster/recover":   post("recover", g.recoverShards),
-			"/v1/backup/mark":       post("backup_mark", g.markShard),
-			"/v1/backup/hold":       post("backup_hold", g.holdCuts),
-			"/v1/backup/rows":       post("backup_rows", g.readCut),
+			"/v1/cluster/vouch-all": post("vouch_all", orders.vouchAll),
+			"/v1/cluster/settings":  post("settings", orders.changeSettings),
+			"/v1/cluster/nodes":     post("nodes", orders.changeNode),
+			"/v1/cluster/recover":   post("recover", orders.recoverShards),
+			"/v1/backup/mark":       post("backup_mark", backups.markShard),
+			"/v1/backup/hold":       post("backup_hold", backups.holdCuts),
+			"/v1/backup/rows":       post("backup_rows", backups.readCut),
 			"/v1/archive/start":     post("archive", startArchive(g.Archive)),
 			"/v1/archive/stop":      post("archive", stopArchive(g.Archive)),
 			"/v1/standby":           get("archive", showStandby(g.Archive)).to(readers),
 			"/v1/standby/promote":   post("archive", promoteStandby(g.Archive)),
-			"/v1/restore/rows":      post("restore_rows", g.loadRows),
-			"/v1/restore/finish":    post("restore_finish", g.finishRestore),
-			"/v1/mail":              get("mail", g.listForgotten).to(readers),
-			"/v1/mail/release":      post("mail_release", g.releaseMail),
-			"/v1/parked":            get("parked", g.listStuck(false)).to(readers),
-			"/v1/parked/message":    get("parked_message", g.showParked).to(readers),
-			"/v1/parked/retry":      post("parked_retry", g.unpark(false)),
-			"/v1/parked/skip":       post("parked_skip", g.unpark(true)),
-			"/v1/calls":             get("calls", g.listCalls).to(readers),
-			"/v1/calls/keys":        get("calls_keys", g.callKeys),
-			"/v1/calls/answer":      post("calls_answer", g.endCall(true)),
-			"/v1/calls/skip":        post("calls_skip", g.endCall(false)),
+			"/v1/restore/rows":      post("restore_rows", backups.loadRows),
+			"/v1/restore/finish":    post("restore_finish", backups.finishRestore),
+			"/v1/mail":              get("mail", parked.listForgotten).to(readers),
+			"/v1/mail/release":      post("mail_release", parked.releaseMail),
+			"/v1/parked":            get("parked", parked.listStuck(false)).to(readers),
+			"/v1/parked/message":    get("parked_message", parked.showParked).to(readers),
+			"/v1/parked/retry":      post("parked_retry", parked.unpark(false)),
+			"/v1/parked/skip":       post("parked_skip", parked.unpark(true)),
+			"/v1/calls":             get("calls", calls.listCalls).to(readers),
+			"/v1/calls/keys":        get("calls_keys", calls.callKeys),
+			"/v1/calls/answer":      post("calls_answer", calls.endCall(true)),
+			"/v1/calls/skip":        post("calls_skip", calls.endCall(false)),
 			"/v1/calls/hold":        post("calls_hold", holdService(g.Operator)),
-			"/v1/calls/release":     post("calls_release", g.releaseCalls),
-			"/v1/turns":             get("turns", redoRoutes{g}.search).to(readers),
-			"/v1/redo":              post("redo", redoRoutes{g}.redo),
-			"/v1/refused":           get("refused", g.listStuck(true)).to(readers),
+			"/v1/calls/release":     post("calls_release", calls.releaseCalls),
+			"/v1/turns":             get("turns", redos.search).to(readers),
+			"/v1/redo":              post("redo", redos.redo),
+			"/v1/refused":           get("refused", parked.listStuck(true)).to(readers),
 			"/v1/usage":             get("usage", countUsage(g.Stored)).to(readers),
-			"/v1/values":            get("values", g.census).to(readers),
-			"/v1/values/old":        get("values_old", g.leftovers).to(readers),
+			"/v1/values":            get("values", values.census).to(readers),
+			"/v1/values/old":        get("values_old", values.leftovers).to(readers),
 			"/healthz":              get("healthz", healthz).to(anyone),
 			"/readyz":               get("readyz", g.readyz).to(anyone),
-			"/metrics":              get("metrics", g.scrape).to(scrapers),
-			"/metrics/runtime":      get("metrics", g.scrapeRuntime).to(scrapers),
+			"/metrics":              get("metrics", metrics.scrape).to(scrapers),
+			"/metrics/runtime":      get("metrics", metrics.scrapeRuntime).to(scrapers),
 			"/openapi.json":         get("openapi", describe(g.Types)).to(anyToken),
 			members.Path:            get("outlines", outlines(g.Types, g.Schemas)).to(anyToken),
 			"/v1/schemas":           get("schemas", g.schemas).to(readers),
@@ -232,19 +246,18 @@ func describe(types app.Registry) func(*exchange) error {
 func outlines(types app.Registry, schemas Schemas) func(*exchange) error {
 	program := sync.OnceValue(func() members.Program { return members.OfProgram(types) })
 	return func(x *exchange) error {
-		p := program()
-		p.Gated, p.Disputed = schemas.Gated()
 		asked := x.r.URL.Query().Get("slice")
-		slice, err := strconv.ParseUint(asked, 10, 16)
-		if asked != "" && (err != nil || slice >= ident.Slices) {
-			return invalid(`"slice" must be a number below %d`, ident.Slices)
-		} else if asked == "" || !p.Gated {
+		if asked == "" {
+			p := program()
+			p.Gated, _ = schemas.Gated()
 			return x.respond(p)
 		}
+		slice, err := strconv.ParseUint(asked, 10, 16)
+		if err != nil || slice >= ident.Slices {
+			return invalid(`"slice" must be a number below %d`, ident.Slices)
+		}
 		return respondWith(x, func(ctx context.Context) (members.Program, error) {
-			p.GatedFrom, err = schemas.GatedFrom(ctx, ident.Slice(slice))
-			p.Gated, p.Disputed = p.GatedFrom != 0, p.GatedFrom == 0
-			return p, err
+			return schemas.OutlinesOf(ctx, ident.Slice(slice))
 		})
 	}
 }

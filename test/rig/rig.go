@@ -38,6 +38,7 @@ type Config struct {
 	Directory       replication.Machine // unless nil, those nodes have the directory's group too
 	Tune            func(*replication.Config)
 	StoreMemory     int64                // 32 MiB if zero; half of it is for write buffers
+	SegmentBytes    int64                // of the log; by the memory if zero
 	RoundTrip       func() time.Duration // as gossip would measure it; nil for a fast network
 }
 
@@ -67,6 +68,7 @@ type Node struct {
 	transport       *transport.Transport
 	syncDelay       atomic.Int64
 	compactionDelay atomic.Int64
+	flushDelay      atomic.Int64
 	stagingDelay    atomic.Int64
 	bytesPerSecond  atomic.Int64
 	leads           map[ident.Shard]*replication.Lead // guarded by rig.mu
@@ -229,6 +231,9 @@ func (n *Node) DelaySyncs(d time.Duration) { n.syncDelay.Store(int64(d)) }
 // DelayCompactions makes each file that a compaction or a merge of runs writes take that long.
 func (n *Node) DelayCompactions(d time.Duration) { n.compactionDelay.Store(int64(d)) }
 
+// DelayFlushes makes each file of a flush take that long.
+func (n *Node) DelayFlushes(d time.Duration) { n.flushDelay.Store(int64(d)) }
+
 // DelayStaging makes each file of a snapshot take that long.
 func (n *Node) DelayStaging(d time.Duration) { n.stagingDelay.Store(int64(d)) }
 
@@ -240,6 +245,8 @@ type slowTables struct {
 func (s slowTables) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if category == "pebble-compaction" || category == runs.Rewriting {
 		time.Sleep(time.Duration(s.node.compactionDelay.Load()))
+	} else if category == "flush" {
+		time.Sleep(time.Duration(s.node.flushDelay.Load()))
 	} else if category == disk.Receiving && (strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, runs.Suffix)) {
 		time.Sleep(time.Duration(s.node.stagingDelay.Load()))
 	}
@@ -253,13 +260,16 @@ func (n *Node) delay(op errorfs.Op) error {
 	return nil
 }
 
-// Metric reads one of the node's counters or gauges.
-func (n *Node) Metric(name string) float64 {
+// Metric reads one of the node's counters or gauges, summed over its labels.
+func (n *Node) Metric(name string) (sum float64) {
 	families, err := n.Env.Metrics.Gather()
 	n.rig.Must(err)
 	for _, f := range families {
 		if f.GetName() == name {
-			return f.Metric[0].GetCounter().GetValue() + f.Metric[0].GetGauge().GetValue()
+			for _, m := range f.Metric {
+				sum += m.GetCounter().GetValue() + m.GetGauge().GetValue()
+			}
+			return sum
 		}
 	}
 	n.rig.t.Fatalf("no metric %s", name)
@@ -274,7 +284,8 @@ func (n *Node) open() {
 		Metrics: prometheus.NewRegistry(), Generation: n.Generation.Load,
 	}
 	var err error
-	n.Disk, err = disk.Open(n.Env, "/data", n.IP, disk.WithMemory(cmp.Or(r.StoreMemory, 32<<20)))
+	memory := cmp.Or(r.StoreMemory, 32<<20)
+	n.Disk, err = disk.Open(n.Env, "/data", n.IP, disk.WithMemory(memory), disk.WithSegments(r.SegmentBytes))
 	r.Must(err)
 }
 
