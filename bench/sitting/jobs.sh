@@ -7,25 +7,36 @@ export SERVER_CPUS=0-11 LOAD_CPUS=16-23 SECS=${SECS:-5} WORK=${WORK:-/tmp/peerbe
 ulimit -n "$(ulimit -Hn)"
 
 prepare() {
-  make build >/dev/null
-  go build -C bench/peers -buildvcs=false -o /dev/null .
-  go build -o /dev/null ./bench/mail ./bench/feed
+  local pids=()
+  build() { CGO_ENABLED=0 go build -C "$1" -trimpath -o bin/ "${@:2}"; }
+  build . ./examples/parcelwise ./cmd/keelhaul ./test/lab &
+  pids+=($!)
   for what; do
     case $what in
+      other) build "$OTHER" ./examples/parcelwise ./cmd/keelhaul ;;
+      peers) go build -C bench/peers -buildvcs=false -o /dev/null . ;;
+      mail) go build -o /dev/null ./bench/mail ./cmd/keelhaul ./bench/feed ;;
       restate) mkdir -p "$WORK" && npm install --prefix "$WORK/restate-1.8.1" --no-package-lock --ignore-scripts --no-audit --no-fund @restatedev/restate-server@1.8.1 ;;
       python) python3 -m venv "$VENV" && "$VENV/bin/pip" -q install pydantic==2.14.4 restate-sdk==1.5.5 granian==3.0.0 ;;
-    esac || return
+    esac &
+    pids+=($!)
   done
+  for pid in "${pids[@]}"; do wait "$pid" || return; done
 }
 
 # peers SYSTEM PHASE... prints for each phase: name, sends a second, µs of CPU, p50, p99, wrong.
 peers() {
   rm -f "$WORK/$1.json"
-  bench/peers/run.sh "$@" >/dev/null 2>/tmp/peers.err || tail -n 2 /tmp/peers.err | cut -c1-200
+  ${RUN:-bench/peers/run.sh} "$@" >/dev/null 2>/tmp/peers.err || tail -n 2 /tmp/peers.err | cut -c1-200
   jq -r --arg s "$1${PYTHON:+-py}${POOL:+ POOL=$POOL}" '$s + ": " + ([.phases[] | select(.name != "fill" or .keys_wrong > 0) |
     "\(.name) \(.turns_per_s // .events_per_s) \((.cpu_us // (.server_cpu_us + .service_cpu_us))) \(.p50_ms) \(.p99_ms) w\(.keys_wrong)"] | join("; "))' "$WORK/$1.json"
 }
 pool() { POOL=$1 peers "${@:2}"; }
+# wal SIZE JOB... gives PostgreSQL that max_wal_size.
+wal() {
+  sed "s/^max_wal_size = .*/max_wal_size = $1/" bench/peers/run.sh >bench/peers/tuned.sh
+  echo -n "wal=$1 " && RUN="bash bench/peers/tuned.sh" "${@:2}"
+}
 py() { PYTHON=$VENV/bin/python peers "$@"; }
 
 # side CHECKOUT NET NODE_CPUS LOAD_CPUS START FLAG... runs three nodes with TLS while somebody watches "top".
@@ -57,20 +68,20 @@ paired() {
 }
 watched() { WATCH=1 paired "$@"; }
 
-zone() { "$SHARED/zone.sh" "$@" 2>&1 | tail -n 2 | cut -c1-200; }
+zone() { "$SHARED/zone.sh" "$@" 2>&1 | grep -v ^Waiting | tail -n 2 | cut -c1-200; }
 archiving='/^bin\/keelhaul init/a bin/keelhaul archive start "$PWD/$dir/archive" >/dev/null 2>&1'
 status='/^jq -r /i bin/keelhaul archive status "$PWD/$dir/archive" --json | jq .record; du -sm "$dir/archive" | cut -f1'
 archived() { sed -e "$archiving" -e "$status" "$SHARED/zone.sh" >/tmp/zone.sh && bash /tmp/zone.sh "$@" 2>&1 | tail -n 3 | cut -c1-200 | paste -sd' '; }
-# saturated plain|archived: the nodes of zone.sh, saturated for 12 s without a fault.
+# saturated plain|archived: the nodes of zone.sh, saturated for 10 s on 200,000 keys without a fault.
 saturated() {
-  local edits=(-e '/kill -STOP/d' -e 's/--rate "$rate"/--distribution uniform/; s/--max-key-rate 200//; s/--warmup 5s --duration 50s/--warmup 3s --duration 12s/; s/ + 5))/ + 2))/')
+  local edits=(-e '/kill -STOP/d' -e 's/--rate "$rate"/--distribution uniform/; s/--max-key-rate 200//; s/--warmup 5s --duration 50s/--warmup 2s --duration 10s/; s/ + 5))/ + 2))/')
   [ "$1" = plain ] || edits+=(-e "$archiving")
   sed "${edits[@]}" -e '/^jq -r /,$d' "$SHARED/zone.sh" >/tmp/zone.sh
   cat >>/tmp/zone.sh <<'TAIL'
 jq -j '"\(.events_per_s | round)/s \(.cpu_us_per_event | round) us p99 \(.latency.p99_ms | round) w\(.wrong) "' "$dir/result"
 echo "$(du -sm "$dir/archive" 2>/dev/null | cut -f1)"
 TAIL
-  echo "saturated $1: $(bash /tmp/zone.sh 1 2>&1 | tail -n 2)"
+  echo "saturated $1: $(bash /tmp/zone.sh 1 --keys 200000 2>&1 | grep -v ^Waiting | tail -n 2)"
 }
 fanout() { "$SHARED/fanout.sh" "$@" 2>&1 | tail -n 2 | cut -c1-200; }
 drill() {
@@ -80,6 +91,12 @@ drill() {
   rm -rf out/drill
 }
 standard() { (cd "$1" && echo "bench $*: $(bin/keelhaul bench local "${@:2}" 2>/dev/null | tail -n 1 | grep -oE '\b((open|sat)_(events_per_s|p50_ms|p99_ms|cpu_us)|wrong)=[^ ]*' | sed 's/events_per_s/rate/; s/_ms//' | paste -sd' ')"); }
+state() { # BYTES: as the step of bench/compare.sh, on the programs that are built
+  mkdir -p data
+  echo "state $1: $(side . 127.105.1 0-11 16-23 $(($(date +%s) + 3)) --distribution hot --mix carrier=1 --state-bytes "$1" --window $(($1 > 10000 ? 64 : 1024)) --warmup 1s --duration 3s)"
+}
+failover() { FAULT_RATE=37000 FAULT_SECS=4 bench/peers/run.sh keelhaul "$1" 2>/dev/null; }
+deep() { bench/deep.sh "$@" 2>&1 | tail -n 5 | cut -c1-120; }
 compare() { bench/compare.sh "$@" 2>/dev/null | jq -c '[.command[17:], .result]'; }
 mail() { taskset -c 0-11 bench/mail/run.sh "$@" 2>&1 | tr -s ' ' | cut -c1-200; }
 feed() {
