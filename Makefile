@@ -32,7 +32,7 @@ release: ## Build the last commit's release into out/release, and publish nothin
 
 release-check: release out/bin/helm ## Install each of its files elsewhere, and try it; needs root, skopeo, umoci and qemu-user-static
 	PATH="$(CURDIR)/out/bin:$$PATH" go test -tags release -count 1 -skip "TestNew|TestANew" $(if $(JOBS),-parallel $(JOBS)) ./test/install
-	RELEASE="$(CURDIR)/out/release" go test -count 1 -run PythonTutorial ./test/tutorial
+	RELEASE="$(CURDIR)/out/release" go test -count 1 -run "PythonTutorial|TypeScriptTutorial" ./test/tutorial
 
 out/bin/helm:
 	GOBIN="$(CURDIR)/out/bin" CGO_ENABLED=0 go install -trimpath helm.sh/helm/v4/cmd/helm@v4.3.2
@@ -102,7 +102,10 @@ SEEDS ?= 1-200 1000001-1000020 2000001-2000008 3000001-3000008 4000001-4000020 7
 sim: ## Simulate whole clusters under faults: make sim SEEDS=1-10000, or SEEDS=417 to replay one
 	go run ./test/sim/sweep $(if $(JOBS),-jobs $(JOBS)) $(SEEDS)
 
-sabotage: ## Break each safeguard in turn, and show what catches it
+clients/typescript/node_modules/zod:
+	cd clients/typescript && npm install --no-audit --no-fund
+
+sabotage: clients/typescript/node_modules/zod ## Break each safeguard in turn, and show what catches it; needs Node.js
 	go run ./test/sabotage $(if $(JOBS),-jobs $(JOBS))
 
 bugs: out/kafka ## Run the tests of the open bugs, which are expected to fail; needs Maven, and some need root

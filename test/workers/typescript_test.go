@@ -1,0 +1,74 @@
+package workers_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/test/cluster/clustertest"
+)
+
+func typeScript(t *testing.T) language {
+	library, env := clustertest.TypeScriptActors(t)
+	return language{boxes: fmt.Sprintf("node '%s/build/actors/boxes.js'", library), env: env, exception: "RangeError"}
+}
+
+func TestTypeScriptLibrary(t *testing.T) {
+	t.Parallel()
+	clustertest.RunTypeScript(t, "--test", "shared.test.js", "generated.test.js")
+}
+
+func TestTypeScriptLosesNoValueInSilence(t *testing.T) {
+	t.Parallel()
+	clustertest.RunTypeScript(t, "--test", "values.test.js")
+}
+
+func TestGoAndTypeScriptReachEachOther(t *testing.T) { reachEachOther(startMixed(t, typeScript, 3)) }
+
+func TestATypeScriptWorkersTroubleCostsNoNodeAndNoAnswer(t *testing.T) {
+	surviveTrouble(t, startMixed(t, typeScript, 1))
+}
+
+func TestAProviderInALoopDoesNotOutliveItsNode(t *testing.T) {
+	m := startMixed(t, typeScript, 1)
+	m.await("/v1/actors/box/b/trouble", "1", `{"how": "spin"}`, `"position":1`)
+	pid := m.awaitFile(m.flaw+".spinning", `\d+`)
+	m.Nodes[0].Kill()
+	awaitEnd(t, pid)
+}
+
+func TestAWorkerThatFillsAPipeLosesNoOutput(t *testing.T) {
+	m := startMixed(t, func(t *testing.T) language {
+		l := typeScript(t)
+		l.boxes += " | cat"
+		return l
+	}, 1)
+	m.await("/v1/actors/box/b/trouble", "1", `{"how": "shout"}`, `"position":1`)
+	m.awaitFile(filepath.Join(m.dir, "n1.log"), "that is all")
+}
+
+func TestATypeScriptProgramThatCannotBeServedSaysWhyAtItsStart(t *testing.T) {
+	t.Parallel()
+	l := typeScript(t)
+	refuseToStart(t, l.env, []flawed{
+		{"import", l.boxes, "Error: a library is missing"},
+		{"union", l.boxes, `a value of the collection "either" is a union`},
+		{"stub", l.boxes, `account's "charge": it has the field "CENTS", and its receiver has not`},
+		{"no pack", l.boxes, `the Go stub of "pack": the actor type "box" has no message "pack"`},
+	})
+}
+
+// awaitFile returns the first match in a file, once it has one.
+func (m mixed) awaitFile(path, pattern string) string {
+	for end := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Millisecond) {
+		text, _ := os.ReadFile(path) // it may not be there yet
+		if found := regexp.MustCompile(pattern).Find(text); found != nil {
+			return string(found)
+		} else if time.Now().After(end) {
+			m.t.Fatalf("nothing in %s is like %s", path, pattern)
+		}
+	}
+}
