@@ -11,7 +11,8 @@
 #   kill:N, stop:N     SIGKILL or SIGSTOP node N (1-3) under FAULT_RATE (200) uniform sends a second.
 #                      Use one fault a run, as its last phase. It matters which node: failover.sh tries each.
 #                      Postgres has no failover of its own: kill:1 promotes a standby at once.
-# Settings: WORK, PORT, SERVER_CPUS, LOAD_CPUS, SECS, FAULT_SECS, POOL (Postgres connections), SHARDS (Keelhaul's),
+# Settings: WORK, PORT, SERVER_CPUS, LOAD_CPUS, SECS, FAULT_SECS, SHARDS (Keelhaul's),
+# POOL (Postgres connections, which are the batching service's lanes), WAL (Postgres's max_wal_size),
 # PARCELWISE (the program, with its keelhaul beside it; default bin/parcelwise under the current folder),
 # KEELHAUL (the one that makes the load of a client phase; default that same one),
 # PYTHON (an interpreter with pydantic, restate-sdk and granian: the handlers of Keelhaul and Restate then run in that),
@@ -175,7 +176,7 @@ unix_socket_directories = ''
 max_connections = 300
 shared_buffers = 2GB
 wal_buffers = 64MB
-max_wal_size = 2GB
+max_wal_size = ${WAL:-2GB}
 wal_keep_size = 1GB
 fsync = on
 synchronous_commit = on
