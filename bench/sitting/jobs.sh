@@ -27,16 +27,13 @@ prepare() {
 # peers SYSTEM PHASE... prints for each phase: name, sends a second, µs of CPU, p50, p99, wrong.
 peers() {
   rm -f "$WORK/$1.json"
-  ${RUN:-bench/peers/run.sh} "$@" >/dev/null 2>/tmp/peers.err || tail -n 2 /tmp/peers.err | cut -c1-200
+  bench/peers/run.sh "$@" >/dev/null 2>/tmp/peers.err || tail -n 2 /tmp/peers.err | cut -c1-200
   jq -r --arg s "$1${PYTHON:+-py}${POOL:+ POOL=$POOL}" '$s + ": " + ([.phases[] | select(.name != "fill" or .keys_wrong > 0) |
     "\(.name) \(.turns_per_s // .events_per_s) \((.cpu_us // (.server_cpu_us + .service_cpu_us))) \(.p50_ms) \(.p99_ms) w\(.keys_wrong)"] | join("; "))' "$WORK/$1.json"
 }
 pool() { POOL=$1 peers "${@:2}"; }
 # wal SIZE JOB... gives PostgreSQL that max_wal_size.
-wal() {
-  sed "s/^max_wal_size = .*/max_wal_size = $1/" bench/peers/run.sh >bench/peers/tuned.sh
-  echo -n "wal=$1 " && RUN="bash bench/peers/tuned.sh" "${@:2}"
-}
+wal() { echo -n "wal=$1 " && WAL=$1 "${@:2}"; }
 py() { PYTHON=$VENV/bin/python peers "$@"; }
 
 # side CHECKOUT NET NODE_CPUS LOAD_CPUS START FLAG... runs three nodes with TLS while somebody watches "top".
