@@ -102,7 +102,6 @@ func (c *commit) settle(err error) {
 	} else {
 		sh.metrics.turns.Add(float64(turns))
 		sh.turns.Add(uint64(turns))
-		sh.heat.count(c.actors)
 	}
 	for _, w := range c.writes {
 		switch {

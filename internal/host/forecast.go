@@ -201,7 +201,6 @@ func (r run) end(bytes int) {
 	}
 	now := time.Since(f.born)
 	took := now - r.began
-	f.outcomes.Ran(took)
 	f.noteCost(r.began, now)
 	if took > slowRun && bytes <= covered || took > quickRun && f.slow(now) {
 		f.slowUntil.Store(max(f.slowUntil.Load(), int64(now+2*took)))

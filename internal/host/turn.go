@@ -234,7 +234,6 @@ func (a *activation) append(j *job, t *journal.Turn) error {
 	} else if err != nil {
 		return err
 	}
-	j.run.countOutcome(j, t.Record)
 	if t.Output.Erases {
 		sh.failures.forget(a.actor)
 	}

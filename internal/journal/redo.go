@@ -23,7 +23,6 @@ func (d *Draft) keepForRedo(r *pb.Record) {
 	if !s.mayWrite(api.RedoVersion) {
 		return
 	}
-	r.Build = uint32(s.Program >> 32)
 	if r.Outcome == pb.Outcome_REFUSED && r.From != "" && r.Exchange == "" {
 		r.StoredBody = r.Body
 	}
