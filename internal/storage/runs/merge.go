@@ -6,7 +6,9 @@ import (
 	"context"
 	"iter"
 	"math"
+	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -27,6 +29,7 @@ type merge struct {
 	oldest, newest int64 // its runs' numbers
 	bytes          int64 // of those, as it began
 	from           []byte
+	waiting        bool
 	ended          bool
 }
 
@@ -60,6 +63,15 @@ func (s *Store) debtOf(v *View) (most int) {
 		for tier := range s.tiers(runs, fan) {
 			debt += max(0, len(tier)-3*fan)
 		}
+		if on("S") {
+			debt = (2*debt + fan - 1) / fan
+		}
+		if on("U") {
+			debt = (debt + fan - 1) / fan
+		}
+		if on("T") && debt > 0 {
+			debt = 2 + (debt+fan-1)/fan
+		}
 		most = max(most, debt)
 	}
 	return most
@@ -67,6 +79,9 @@ func (s *Store) debtOf(v *View) (most int) {
 
 // plan begins a merge in each tier that has enough runs which are in none.
 func (s *Store) plan(v *View, room Room) {
+	if on("W") {
+		s.merges = slices.DeleteFunc(s.merges, func(m *merge) bool { return m.waiting })
+	}
 	for kind, runs := range &v.kinds {
 		if s.cfg.mutable(kind) && !slices.ContainsFunc(s.merges, func(m *merge) bool { return m.kind == kind }) && s.dueForFullMerge(kind, runs, room) {
 			s.merges, s.fullMerges[kind] = append(s.merges, s.newMerge(kind, runs)), time.Now()
@@ -77,8 +92,9 @@ func (s *Store) plan(v *View, room Room) {
 			for i, r := range tier {
 				if free++; s.merging(kind, r) {
 					free = 0
-				} else if free == fan {
-					s.merges, free = append(s.merges, s.newMerge(kind, tier[i+1-fan:i+1])), 0
+				} else if free >= fan && (!on("W") || free == 4*fan || i+1 == len(tier) || s.merging(kind, tier[i+1])) {
+					s.merges, free = append(s.merges, s.newMerge(kind, tier[i+1-free:i+1])), 0
+					s.merges[len(s.merges)-1].waiting = true
 				}
 			}
 		}
@@ -189,6 +205,7 @@ func (s *Store) advanceAll(ctx context.Context, v *View, merges []*merge) error 
 }
 
 func (s *Store) advance(ctx context.Context, v *View, m *merge) error {
+	m.waiting = false
 	inputs := v.kinds[m.kind].numbered(m.oldest, m.newest)
 	// A deletion must stay for as long as an older row may lie under it.
 	keepDeletions := v.beneath || len(v.kinds[m.kind].numbered(math.MinInt64, m.oldest-1)) > 0
@@ -282,3 +299,7 @@ func (s *Store) replace(f *file, edit func(next *View) bool) bool {
 	s.install(next)
 	return true
 }
+
+var ons = os.Getenv("ON")
+
+func on(s string) bool { return strings.Contains(ons, s) }
