@@ -112,12 +112,13 @@ func (d *debt) spread(applied func() int64) func(bytes int) {
 }
 
 // near reports whether compactions must hurry, or there would soon be a debt.
-func (d *debt) near() bool { return !d.ahead.Load() }
+func (d *debt) near() bool { return !off("L") && !d.ahead.Load() }
 
 // PaceBy makes flushes and compactions background work of a queue. Otherwise each would
 // keep a processor for 10 ms at a time, and on a small machine every commit would wait for it.
 func (d *Disk) PaceBy(q *admission.Queue) {
 	d.guard.queue.Store(q)
+	holdSnapshot(d)
 	d.compactions.slicer.Store(&admission.Slicer{Queue: q, Late: d.debt.near})
 }
 

@@ -85,7 +85,7 @@ func (p *flushPace) goFirst(bytes int) {
 	}
 }
 
-func (p *flushPace) heldUp() bool { return p.onDevice.Load() > 0 && p.late() }
+func (p *flushPace) heldUp() bool { return (off("D") || p.onDevice.Load() > 0) && p.late() }
 
 // noteTimes takes how long a write or a sync took, and how long its writer did other things before it.
 func (p *flushPace) noteTimes(device, other time.Duration) {

@@ -154,7 +154,9 @@ func (g *guard) Create(path string, c vfs.DiskWriteCategory) (vfs.File, error) {
 			file = &compactedFile{File: file, headroom: h}
 		}
 	case runs.Rewriting:
-		slicer.Late = g.mergesLate
+		if !off("L") {
+			slicer.Late = g.mergesLate
+		}
 		file = &pacedFile{file, background}
 	case Receiving:
 		file = &pacedFile{file, afterFlush}

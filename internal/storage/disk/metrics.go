@@ -55,6 +55,8 @@ func (m *metrics) close() {
 
 func (m *metrics) Describe(out chan<- *prometheus.Desc) {
 	m.syncs.Describe(out)
+	out <- prometheus.NewDesc("keelhaul_disk_runs_depth", "Runs.", nil, nil)
+	out <- prometheus.NewDesc("keelhaul_disk_runs_added_bytes_total", "Added.", nil, nil)
 	m.waits.Describe(out)
 	for _, desc := range []*prometheus.Desc{usedDesc, freeDesc, sizeDesc, neededDesc, debtDesc, readAmpDesc, mergedDesc, backlogDesc, stalledDesc} {
 		out <- desc
@@ -85,6 +87,9 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 		gauge(usedDesc, m.usedBytes())
 		gauge(debtDesc, store.Compact.EstimatedDebt)
 		gauge(backlogDesc, uint64(m.debt()))
+		gauge(prometheus.NewDesc("keelhaul_disk_runs_depth", "Runs.", nil, nil), uint64(sorted.Depth()))
+		added, _ := m.store.tree.runs.Written()
+		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("keelhaul_disk_runs_added_bytes_total", "Added.", nil, nil), prometheus.CounterValue, float64(added))
 		_, merged := m.store.tree.runs.Written()
 		out <- prometheus.MustNewConstMetric(mergedDesc, prometheus.CounterValue, float64(merged))
 		gauge(readAmpDesc, uint64(max(store.ReadAmp(), sorted.Depth())))

@@ -78,6 +78,9 @@ func (d *Disk) startStore(options *pebble.Options, sorted runs.Config, segmentBy
 	if err != nil {
 		return err
 	}
+	if off("P") {
+		sorted.Mergers = 1
+	}
 	t, err := openTree(db, sorted, &d.scratch)
 	if err != nil {
 		return err
