@@ -1,4 +1,6 @@
 package admission
+import "github.com/keelhaul/keelhaul/internal/off"
+
 
 import (
 	"cmp"
@@ -67,7 +69,7 @@ func (q *Queue) isShort(c cause) bool {
 // Strained reports whether the node is overloaded for want of something of its own. Slow commits are not that:
 // they come of any replica in a quorum, and would be as slow under another host.
 func (q *Queue) Strained() bool {
-	return q.isShort(processors) || q.isShort(memory) || q.isShort(compaction)
+	return off.Strain && q.isShort(disks) || q.isShort(processors) || q.isShort(memory) || q.isShort(compaction)
 }
 
 // Overload says what the node is short of and what is waiting. It is nil if all is well.

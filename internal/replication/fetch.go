@@ -1,4 +1,6 @@
 package replication
+import "github.com/keelhaul/keelhaul/internal/off"
+
 
 import (
 	"context"
@@ -236,7 +238,7 @@ func (g *group) awaitTurn(ctx context.Context) (done func()) {
 		case <-ticket.called:
 			s.throttle.wait(ctx, 0)
 			// A full store would stop the node's one writer, and with it the shards that clients are waiting for.
-			for s.Disk.DB.FlushesLag() && g.atLeisure.Load() && wake.After(ctx, tickEvery/5) {
+			for !off.Pause && s.Disk.DB.FlushesLag() && g.atLeisure.Load() && wake.After(ctx, tickEvery/5) {
 			}
 			s.Queue.Yield()
 			return func() { s.catchingUp.leave(ticket) }

@@ -1,4 +1,6 @@
 package replication
+import "github.com/keelhaul/keelhaul/internal/off"
+
 
 import (
 	"slices"
@@ -168,7 +170,7 @@ func (g *group) keepsUp(r Replica, now tick) bool {
 func (g *group) yieldToPreferred(now tick) {
 	line := g.candidates()
 	// The longest log wins a failover, however busy its node. That one should not wait for gossip to give the old leader up.
-	if g.store.pressure.pressed {
+	if !off.Moves && g.store.pressure.pressed {
 		line = slices.DeleteFunc(line, g.store.Transport.Silent)
 	}
 	if len(line) == 0 || line[0] == g.store.self || g.takeover.waits {

@@ -1,4 +1,6 @@
 package placement
+import "github.com/keelhaul/keelhaul/internal/off"
+
 
 import (
 	"cmp"
@@ -234,7 +236,7 @@ func (r *round) goHome(all bool) {
 // But on a robbed node every commit is slower than a hand-over, so that one sheds all that its peers will take.
 func (r *round) level() {
 	for _, from := range r.nodes {
-		if r.samples.robbed(from.id) {
+		if !off.Moves && r.samples.robbed(from.id) {
 			for r.relieve(from) {
 			}
 		} else if !from.moved && len(r.changes) < max(4, len(r.nodes)/8) {
@@ -271,7 +273,7 @@ func (r *round) relief(from *hostLoad, strictness float64) *hop {
 	seen := map[*hostLoad]bool{from: true}
 	front := []*hop{{to: from}}
 	reach, usual := 1, r.nodes[len(r.nodes)/2].with(0)
-	if usual < limit && load-usual > strictness*fewTurns {
+	if off.Moves || usual < limit && load-usual > strictness*fewTurns {
 		reach = maxHops
 	}
 	for hops := 0; hops < reach && least < limit; hops++ {
