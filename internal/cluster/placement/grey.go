@@ -72,7 +72,8 @@ func (ss samples) sound(n ident.Node) bool {
 func (r *round) evacuate() {
 	latest := r.samples.latest().Health
 	for _, from := range r.nodes {
-		if !r.samples.grey(from.id) {
+		grey := r.samples.grey(from.id)
+		if !grey && !(emptiesRobbed && r.samples.robbed(from.id)) {
 			continue
 		}
 		for _, s := range slices.Clone(from.hosted) {
@@ -81,6 +82,9 @@ func (r *round) evacuate() {
 				to := r.byID[n]
 				takes := to != nil && to != from && slices.Contains(s.Goal(), n) && to.sound &&
 					(latest[from.id].Overloaded || !latest[n].Overloaded)
+				if takes && !grey {
+					takes = r.mayTake(from, to) && s.weight <= to.room && !latest[n].Overloaded
+				}
 				if takes && (best == nil || to.with(s.weight) < best.with(s.weight)) {
 					best = to
 				}
@@ -92,3 +96,6 @@ func (r *round) evacuate() {
 		}
 	}
 }
+
+// emptiesRobbed leaves up to a third fewer shards on robbed nodes, for half as many moves again: journal 571.
+const emptiesRobbed = false
