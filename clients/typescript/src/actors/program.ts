@@ -155,11 +155,10 @@ export class Program {
     const first = (error instanceof z.core.$ZodError ? z.prettifyError(error) : message).split("\n")[0]!;
     // A stack begins with the message, whose own lines may look like frames.
     const frames = stack.slice(stack.indexOf(message) + message.length).split("\n");
-    const ours = new URL(".", import.meta.url).href;
-    const theirs = frames.filter((frame) => frame.startsWith("    at ") && !frame.includes(ours)).join("\n");
-    if (error instanceof Misfit) return verdict("F", first, first.split(":")[0], theirs);
+    const trace = frames.filter((frame) => frame.startsWith("    at ")).join("\n");
+    if (error instanceof Misfit) return verdict("F", first, first.split(":")[0], trace);
     const name = error.constructor.name;
-    return verdict("F", first ? `${name}: ${first}` : name, name, theirs);
+    return verdict("F", first ? `${name}: ${first}` : name, name, trace);
   }
 }
 
