@@ -1,7 +1,5 @@
 # Actors in TypeScript
 
-**This is not landed, and only its author has tried it.**
-
 ## The problem
 
 [Python's workers](430-actors-in-python.md) left TypeScript out. The protocol needed no change. The risk is [the second decoder](431-two-decoders.md):
@@ -21,43 +19,35 @@ zod drops unknown keys, may change what it parses, and JavaScript rounds integer
 - `z.date()` is refused, since it would lose an offset and microseconds. So is `.optional()`, since JSON has one kind of nothing.
 - A record has no prototype, and is sorted as it is read. A chained step reads its state from text again.
 - A `World` reaches the node by named pipes, since a read of a collection must block.
-- Node.js cannot see that a pipe has closed without reading it. So a thread takes over the next byte's read during a slow turn, and ends a worker whose node has gone.
 
-## What works, as I saw it
+[590](590-what-javascript-loses-in-silence.md) has what a second look and a trial then found, and [591](591-workers-that-cannot-fork.md) failures and speed.
 
-All ran on one core of a busy machine, with Node.js 20.20 and zod 4.7.4.
+## The evidence
+
+All ran on a busy machine, with Node.js 20.20 and zod 4.7.4. The tests of real workers and the tutorial also passed on Node.js 24.
 
 | Trial | Result |
 | --- | --- |
 | Nine shared cases, `clients/testdata/actor_cases.json`: turns, bodies, values, timers, questions, calls, collections, indexes and migrations | They pass in both languages |
-| 26 schemas that must not start, and 15 values that must not be saved | Each is refused, with its reason |
+| 29 schemas that must not start, and 16 values that must not be saved | Each is refused, with its reason |
 | 2,000 generated schemas, through a state, an item, a timer and a reply | No value changed. The suite runs 100 |
 | Python's tests on real nodes, now for both: mail, questions and calls to and from Go; a worker that exits, hangs, leaks or throws; flaws at the start | They pass, with the same limits |
-| Parcelwise under `keelhaul bench`, at 1,000 a second: 8,000 events on Zipf keys, and 6,000 on one | None wrong. It says nothing of speed |
-| `lab chaos --nodes 3 --rate 40`: seed 538 with 12 faults, and seed 539 with 41 | The first held. The second failed, and held after the fix below |
+| 2,400 generated pairs of releases, each deployed, rolled back and rolled forward (`test/pairs/models.ts`) | None lost or misread a value. About a quarter were refused, and 22% of the readings waited. The suite runs 300 |
+| `lab chaos --nodes 3 --rate 100 --seed 539 --clusters 2 --faults 80`: 82 faults, 63,332 messages and 2,039 calls | Every promise held |
 | One cluster's data from TypeScript's Parcelwise to Python's and back, with a total of 2⁵³ + 3 | Exact |
-| The manual's tutorial, from `npm pack`, outside the checkout | Its test passes, and `dev` takes a new field |
-| Six safeguards of `forms.ts`, broken by hand | Tests caught five. The sixth, sorting, has a test now |
+| The tutorial, from a release's two npm files, outside the checkout | It passes, in `make release-check` |
 
 ## What failed
 
-- **Seed 539 had 7 of 452 debits with another debit's answer.** Parcelwise's provider used `fetch`, which uses a connection again, and the test's payment service sometimes answers twice.
-  Go's provider has a comment on just that. Each attempt now has its own connection, and the same seed held, in one run. The library was not changed. Users will reach for `fetch` too, so the manual should warn them.
+- **The first run of seed 539 had 7 of 452 debits with another debit's answer.** The test's payment service sometimes answers twice, and Parcelwise's provider used `fetch`, which uses a connection again.
+  With no Keelhaul at all, against a server that answers every tenth request twice, `fetch` got 49 wrong answers of 500. With `Connection: close` it got 1, so that obvious cure is none. `node:http` with `agent: false` got 0, and Parcelwise uses that.
+  The library cannot see a provider's connections, so the manual warns.
 - I took two calls of a default's function that agree for a constant. Today's date passes that.
 - Go's Parcelwise refused the data of a cluster that had run TypeScript's and Python's: `demurrage_day`'s `deadline` is a string there, and a time in Go.
+  That stays. A worker's time is a string so that it comes back as it was written, and the Go program's stored type has been released. The gate refuses, so nothing is misread, and the manual says so.
 
 ## What is left
 
-1. A trial by somebody else, and a review.
-2. Generated *releases*: `test/pairs` has no zod. The generated test here changes no schema, and has no rollback.
-3. Speed. Nothing is measured against Restate or Go, and `bench/peers` lacks TypeScript.
-4. The 0.5 s that a failure may cost others is not measured. Workers cannot fork, so expect [432's left column](432-a-worker-that-fails.md) in a burst.
-5. Sabotages. There are none, and no test has been seen to fail without the watchdog.
-6. The npm package does not carry `keelhaul-node`. The tutorial is not in `test/tutorial`, and CI only compiles Parcelwise. Its bookings ran once by hand, and under chaos; demurrage never did.
-7. The README, the changelog, the client's page, the protocol's page and several flags' help still name only Python.
-8. Not tried: macOS, another Node.js or zod, `zod/mini`, bundlers, `dev app.ts`, which needs a Node.js that strips types, and `erase`, `cancelCall`, feeds, parking and a `World`'s `history`, `timers` and `items`.
-9. Known gaps:
-   - A provider in an endless loop outlives a node that is killed. The watchdog covers only turns.
-   - A release's digest has the main file and the functions' own text, and not the modules that those call.
-   - A fraction in `z.unknown()` is rounded to a float, in silence.
-   - The types show members that are only for the library, such as `t.effects`.
+- Not tried: macOS, another zod and `zod/mini`.
+- The simulator runs the node's side with a worker in Go. No TypeScript runs in it.
+- The types show members that are only for the library, such as `t.effects`.
