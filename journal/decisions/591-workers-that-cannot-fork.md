@@ -15,13 +15,13 @@ The longest wait of any other send, in ms. Three nodes, their workers and `keelh
 | One exit | 41-57 | |
 | One hang | 190-257 | |
 | One leak of 600 MiB | 187-222 | |
-| Six hangs at once, five of them on one node | 1,827-2,261 | 2,261-2,621 |
+| Six hangs at once | 1,827-2,261 | 2,261-2,621 |
 | 25 exits at once | 3,834-4,325 | 5,243-5,439 |
 
 **One failure keeps the bound, and a burst misses it.** On four cores of a busy machine one exit cost 180 ms, one hang 245, and two leaks at once 502. With two such clusters on those cores, one hang cost 1.4 s.
 
-The node held a lock through each start, which only a template needs. Without it a burst is 10 to 25% shorter, and on four cores no shorter.
-I took the 2.2 s for a bystander that waits out the turn's limit. A trace showed no such thing: once the two spares are gone, each hang costs 0.15 s to notice and 0.3 s to start another worker.
+The node held a lock through each start, which only a template needs. Without it a burst is 6 to 28% shorter, and on four cores no shorter.
+I took the 2.2 s for a bystander that waits out the turn's limit. A trace on four cores showed no such thing. Five of the six fell on one node, and once the two spares are gone, each hang costs 0.15 s to notice and 0.3 s to start another worker.
 
 | Option, not built | Why not |
 | --- | --- |
