@@ -16,14 +16,18 @@ import (
 // watchEvery is how often "dev" looks at a script's folder.
 const watchEvery = 300 * time.Millisecond
 
+// interpreters has the command that runs each kind of script. Node.js runs TypeScript from version 22.18.
+var interpreters = map[string]string{".py": "python3", ".js": "node", ".mjs": "node", ".ts": "node", ".mts": "node"}
+
 // commandFor is the worker's command for a script.
 func commandFor(script string) (string, error) {
-	if filepath.Ext(script) != ".py" {
-		return "", fmt.Errorf("%s is no Python file: give any other command to --worker", script)
+	interpreter, known := interpreters[filepath.Ext(script)]
+	if !known {
+		return "", fmt.Errorf("%s is no Python, JavaScript or TypeScript file: give any other command to --worker", script)
 	} else if _, err := os.Stat(script); err != nil {
 		return "", err
 	}
-	return "exec python3 -- '" + strings.ReplaceAll(script, "'", `'\''`) + "'", nil
+	return "exec " + interpreter + " -- '" + strings.ReplaceAll(script, "'", `'\''`) + "'", nil
 }
 
 // runAgainOnChange runs a cluster, and starts it again on the same data whenever a source in a folder changes.
@@ -65,7 +69,7 @@ func watchSources(ctx context.Context, folder, known string, changed func()) {
 	}
 }
 
-// sourcesIn lists the Python files below a folder, with their times. It passes over hidden folders and virtual
+// sourcesIn lists the scripts below a folder, with their times. It passes over hidden folders and virtual
 // environments.
 func sourcesIn(folder string) string {
 	var list strings.Builder
@@ -78,7 +82,7 @@ func sourcesIn(folder string) string {
 			if entry.Name()[0] == '.' || entry.Name() == "node_modules" || notVirtual == nil {
 				return fs.SkipDir
 			}
-		} else if filepath.Ext(path) == ".py" {
+		} else if interpreters[filepath.Ext(path)] != "" {
 			if info, err := entry.Info(); err == nil {
 				fmt.Fprintln(&list, path, info.Size(), info.ModTime().UnixNano())
 			}

@@ -1,0 +1,87 @@
+// A worker's life.
+
+import { writeSync } from "node:fs";
+import { Socket } from "node:net";
+
+import { hello } from "./manifest.js";
+import { stubs } from "./messages.js";
+import { Closed, type Frame, HEAD, Pipes } from "./pipes.js";
+import { type Part, Program } from "./program.js";
+import { Watchdog } from "./watchdog.js";
+
+const [FROM_NODE, TO_NODE, STEP_FILE] = [3, 4, 5];
+
+/**
+ * Serves actor types, and the services that have providers here, to the node that has started this process.
+ * Call it last. A worker that takes turns never returns from it, and runs no timer or promise.
+ */
+export function serve(...parts: Part[]): void {
+  const program = new Program(parts);
+  const greeting = hello(program.actors, program.services, stubs);
+  if (process.env._KEELHAUL_WORKER === undefined) {
+    console.error(`A node runs this program. Try: keelhaul-node dev ${process.argv[1]}`);
+    process.exit(1);
+  }
+  delete process.env._KEELHAUL_WORKER;
+  for (const signal of ["SIGINT", "SIGTERM"]) process.on(signal, () => {}); // a stopping node needs its workers
+  const pipes = new Pipes(FROM_NODE, TO_NODE);
+  const watchdog = new Watchdog(FROM_NODE);
+  orExit(() => {
+    pipes.send("H", greeting);
+    const first = pipes.receive();
+    if (first.kind === "S") takeSteps(program, pipes, watchdog, first);
+    else makeCalls(program, pipes, first);
+  });
+}
+
+function orExit<T>(work: () => T): T {
+  try {
+    return work();
+  } catch (error) {
+    if (error instanceof Closed) process.exit(0);
+    throw error;
+  }
+}
+
+function takeSteps(program: Program, pipes: Pipes, watchdog: Watchdog, first: Frame): never {
+  const noted = Buffer.alloc(4);
+  const note = (step: number) => {
+    noted.writeUInt32LE(step);
+    writeSync(STEP_FILE, noted, 0, 4, 0);
+  };
+  const exchange = (kind: string, text: string, step?: number) => {
+    pipes.send(kind, text, step);
+    const { content } = pipes.receive(watchdog.reclaim());
+    watchdog.lend();
+    return content.toString();
+  };
+  const ask = (step: number, query: string) => orExit(() => exchange("R", query, step));
+  watchdog.lend();
+  for (let frame = first.content.toString(); ; ) frame = exchange("S", program.takeSteps(frame, note, ask));
+}
+
+function makeCalls(program: Program, pipes: Pipes, first: Frame): void {
+  const underWay = new Map<number, AbortController>();
+  const take = ({ kind, content }: Frame) => {
+    const number = content.readUInt32LE();
+    if (kind !== "C") return underWay.get(number)?.abort(new Error("the attempt was cancelled"));
+    const control = new AbortController();
+    underWay.set(number, control);
+    void program.attempt(content.toString("utf8", 4), control.signal).then((answer) => {
+      underWay.delete(number);
+      orExit(() => pipes.send("C", answer, number));
+    });
+  };
+  let unread = Buffer.alloc(0);
+  const source = new Socket({ fd: FROM_NODE, readable: true, writable: false });
+  source.on("close", () => process.exit(0));
+  source.on("data", (chunk) => {
+    unread = Buffer.concat([unread, chunk]);
+    while (unread.length >= HEAD && unread.length >= HEAD + unread.readUInt32LE()) {
+      const end = HEAD + unread.readUInt32LE();
+      take({ kind: unread.toString("latin1", 4, HEAD), content: unread.subarray(HEAD, end) });
+      unread = unread.subarray(end);
+    }
+  });
+  take(first);
+}
