@@ -126,10 +126,10 @@ function defaultOf(type: z.core.$ZodType, form: Form, path: string): string | un
   return texts[0];
 }
 
-/** Two calls may agree, as for today's date. zod keeps the function under a symbol of the default's getter. */
+/** Two calls may agree, as for today's date. zod keeps the function as a property of the default's getter. */
 function madeByFunction(def: object): boolean {
   const getter: object = Object.getOwnPropertyDescriptor(def, "defaultValue")?.get ?? {};
-  return Object.getOwnPropertySymbols(getter).some((key) => typeof Reflect.get(getter, key) === "function");
+  return Reflect.ownKeys(getter).some((key) => typeof Reflect.get(getter, key) === "function");
 }
 
 /** A text that goes into a JSON Schema as it is. */
