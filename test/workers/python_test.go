@@ -28,21 +28,33 @@ func TestPythonLibrary(t *testing.T) {
 
 const boxes = "python3 testdata/boxes.py"
 
+// language has the worker of ./mixed in one language.
+type language struct {
+	boxes     string // its command
+	env       []string
+	exception string // the class of what it raises
+}
+
+func python(t *testing.T) language {
+	_, env := clustertest.PythonActors(t)
+	return language{boxes: boxes, env: env, exception: "ValueError"}
+}
+
 // mixed is a cluster of ./mixed with its worker.
 type mixed struct {
 	*cluster.Cluster
+	language
 	t    *testing.T
 	dir  string
 	flaw string // a file that each worker reads as it starts
 }
 
-func startMixed(t *testing.T, nodes int) mixed {
+func startMixed(t *testing.T, in func(*testing.T) language, nodes int) mixed {
 	t.Parallel()
-	_, env := clustertest.PythonActors(t)
-	m := mixed{t: t, dir: t.TempDir(), flaw: filepath.Join(t.TempDir(), "flaw")}
+	m := mixed{language: in(t), t: t, dir: t.TempDir(), flaw: filepath.Join(t.TempDir(), "flaw")}
 	m.Cluster = clustertest.Start(t, cluster.Config{
-		Program: clustertest.Build(t, "test/workers/mixed"), Worker: boxes, Nodes: nodes, Dir: m.dir,
-		Env: append(env, "FLAW="+m.flaw), Args: []string{"--workers", "1", "--worker-memory", "128MiB"},
+		Program: clustertest.Build(t, "test/workers/mixed"), Worker: m.boxes, Nodes: nodes, Dir: m.dir,
+		Env: append(m.env, "FLAW="+m.flaw), Args: []string{"--workers", "1", "--worker-memory", "128MiB"},
 	})
 	return m
 }
@@ -87,8 +99,9 @@ func offspringOf(pid int) (pids []int) {
 	return pids
 }
 
-func TestGoAndPythonReachEachOther(t *testing.T) {
-	m := startMixed(t, 3)
+func TestGoAndPythonReachEachOther(t *testing.T) { reachEachOther(startMixed(t, python, 3)) }
+
+func reachEachOther(m mixed) {
 	m.await("/v1/actors/clerk/ada/order", "1", `{"box": "b"}`, `"position":1`)
 	m.await("/v1/actors/clerk/ada", "", "", `"packed":\[2,2\]`)
 	m.await("/v1/actors/clerk/bob/count", "1", `{"goods": ["tea", "rice", "salt"]}`, `"position":1`)
@@ -113,7 +126,10 @@ func TestGoAndPythonReachEachOther(t *testing.T) {
 }
 
 func TestAWorkersTroubleCostsNoNodeAndNoAnswer(t *testing.T) {
-	m := startMixed(t, 1)
+	surviveTrouble(t, startMixed(t, python, 1))
+}
+
+func surviveTrouble(t *testing.T, m mixed) {
 	const each = 300
 	var senders sync.WaitGroup
 	for box := range 4 {
@@ -133,7 +149,7 @@ func TestAWorkersTroubleCostsNoNodeAndNoAnswer(t *testing.T) {
 		"exit":  `it ended its worker \(exit status 3\)`,
 		"hang":  `it ran for more than 2s, and its worker was ended; a turn must not wait`,
 		"gorge": `its worker was ended with \d+ MiB, over twice --worker-memory`,
-		"raise": `ValueError: no raise`,
+		"raise": m.exception + `: no raise`,
 	} {
 		path := "/v1/actors/box/" + how + "/trouble"
 		m.await(path, "1", `{"how": "`+how+`"}`, `"handler_failed".*not applied: `+text+`"`)
@@ -172,7 +188,7 @@ func awaitEnd(t *testing.T, pid string) {
 }
 
 func TestANodeWithoutWorkersStopsHostingUntilOneStarts(t *testing.T) {
-	m := startMixed(t, 3)
+	m := startMixed(t, python, 3)
 	pack := func(round int) {
 		for box := range 30 {
 			m.await(
@@ -200,8 +216,7 @@ func TestANodeWithoutWorkersStopsHostingUntilOneStarts(t *testing.T) {
 func TestAProgramThatCannotBeServedSaysWhyAtItsStart(t *testing.T) {
 	t.Parallel()
 	_, env := clustertest.PythonActors(t)
-	program, flaw := clustertest.Build(t, "test/workers/mixed"), filepath.Join(t.TempDir(), "flaw")
-	for _, c := range []struct{ flaw, worker, want string }{
+	refuseToStart(t, env, []flawed{
 		{"import", boxes, "ImportError: a library is missing"},
 		{"union", boxes, `actor type "box": collection "either": value is a union`},
 		{"stub", boxes, `account's "charge": it has the field "CENTS", and its receiver has not`},
@@ -209,7 +224,14 @@ func TestAProgramThatCannotBeServedSaysWhyAtItsStart(t *testing.T) {
 		{"", "", `actor type "box" is declared InWorker, and no worker has it`},
 		{"", "true", "it ended before it had declared its actors (exit status 0)"},
 		{"", "echo nonsense >&4; sleep 60", "something else than Keelhaul's protocol"},
-	} {
+	})
+}
+
+type flawed struct{ flaw, worker, want string }
+
+func refuseToStart(t *testing.T, env []string, cases []flawed) {
+	program, flaw := clustertest.Build(t, "test/workers/mixed"), filepath.Join(t.TempDir(), "flaw")
+	for _, c := range cases {
 		must.Do(t, os.WriteFile(flaw, []byte(c.flaw), 0o600))
 		cmd := exec.CommandContext(t.Context(), program, "serve", "--insecure", "--name", "n", "--data", t.TempDir(),
 			"--listen", solo.IP()+":7400", "--http", "127.0.0.1:0", "--worker", c.worker)

@@ -63,7 +63,7 @@ that may not fit. It passes only if it is safe to deploy this binary, or to go b
 	flags.StringVar(&cluster.url, "url", "", "a node's HTTP `address`")
 	flags.StringVar(&cluster.caFile, "ca", "", "the `file` of the authority to trust: the cluster's ca.crt")
 	flags.StringVar(&cluster.tokenFile, "token-file", "", "a `file` that holds a token that may read (default: the token in $KEELHAUL_TOKEN)")
-	flags.StringVar(&worker, "worker", "", "the `command` of a program with actors in Python, as for serve")
+	flags.StringVar(&worker, "worker", "", "the `command` of a program with actors in Python or TypeScript, as for serve")
 	cmd.MarkFlagsOneRequired("file", "url")
 	cmd.MarkFlagsMutuallyExclusive("url", "file")
 	cmd.MarkFlagsMutuallyExclusive("url", "update")
