@@ -49,7 +49,7 @@ func typeScript(t *testing.T) language {
 func TestTypeScriptLibrary(t *testing.T) {
 	t.Parallel()
 	build, env := compileTypeScript(t)
-	cmd := exec.CommandContext(t.Context(), "node", "--test", "shared.test.js", "values.test.js")
+	cmd := exec.CommandContext(t.Context(), "node", "--test", "shared.test.js", "values.test.js", "generated.test.js")
 	cmd.Dir, cmd.Env = build, append(os.Environ(), env...)
 	if output, err := cmd.CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, output)

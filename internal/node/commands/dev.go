@@ -64,7 +64,7 @@ cluster again, on the same data, whenever a script in its folder changes.`,
 	flags.IntVar(&cfg.Nodes, "nodes", 3, "how many nodes to start")
 	flags.StringVar(&cfg.Data, "data", "", "the `folder` to keep the cluster in, or to resume it from (default: a temporary one)")
 	flags.StringVar(&cfg.HTTP, "http", "127.0.0.1:7700", "`IP:PORT` for the first node's API; the others take the next ports if they are free, and port 0 means any")
-	flags.StringVar(&code.Worker, "worker", "", "the `command` of a program with actors in Python or TypeScript, in place of a file")
+	flags.StringVar(&code.Worker, "worker", "", "the `command` of a program in Python or TypeScript, in place of a file")
 	clash = AddOwnFlags(own, flags, func(name, text string) { cfg.Args = append(cfg.Args, "--"+name+"="+text) })
 	clash = cmp.Or(clash, inServe)
 	return cmd

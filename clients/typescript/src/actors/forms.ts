@@ -237,8 +237,10 @@ function list(item: Form): Form {
     read: (json) => at("[]", () => (json as unknown[]).map((each) => item.read(each))),
     write(value, fill) {
       expect(Array.isArray(value), "an array", value);
+      const items = value as unknown[];
+      if (Object.keys(items).length > items.length) throw new Fault("is an array with other keys, such as -1");
       // Unlike map, from visits the holes.
-      return at("[]", () => `[${Array.from(value as unknown[], (each) => item.write(each, fill)).join(",")}]`);
+      return at("[]", () => `[${Array.from(items, (each) => item.write(each, fill)).join(",")}]`);
     },
   };
 }

@@ -81,6 +81,7 @@ test("what would not come back is not saved", async (t) => {
     [{ text: "😀".slice(0, 1) }, /half of a surrogate pair/],
     [{ text: "too long" }, /"text" is not valid/],
     [{ list: new Array(2) }, /"list\[\]" takes an integer/],
+    [{ list: Object.assign([], { [-1]: 1 }) }, /an array with other keys/],
     [{ any: new Map([[1, 2]]) }, /an instance of Map/],
     [{ any: [new Date()] }, /an instance of Date/],
     [{ any: { a: undefined } }, /not undefined/],
