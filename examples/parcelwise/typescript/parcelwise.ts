@@ -4,6 +4,10 @@
 //
 // PAYMENTS_URL is the payment provider's address, which "settle" posts charges to.
 
+import http from "node:http";
+import https from "node:https";
+import { text as readText } from "node:stream/consumers";
+
 import * as kh from "keelhaul/actors";
 import { z } from "zod";
 
@@ -105,16 +109,20 @@ payments.provide(
   async (key, request, signal) => {
     const url = process.env.PAYMENTS_URL;
     if (!url) throw new kh.NotSent("there is no payment provider: start the nodes with PAYMENTS_URL");
-    const response = await fetch(`${url.replace(/\/$/, "")}/charges`, {
-      method: "POST",
-      headers: { "Content-Type": "application/json", "Idempotency-Key": key },
-      body: `{"account":${JSON.stringify(request.account)},"cents":${request.cents}}`,
-      redirect: "manual",
-      signal,
+    const response = await new Promise<http.IncomingMessage>((resolve, reject) => {
+      const headers = { "Content-Type": "application/json", "Idempotency-Key": key };
+      // HTTP/1 pairs answers with requests by their order alone. On a connection that is used again, as fetch's are,
+      // one answer too many would settle the next customer's debit. So each attempt has its own.
+      const options = { method: "POST", headers, agent: false, signal };
+      (url.startsWith("https:") ? https : http)
+        .request(`${url.replace(/\/$/, "")}/charges`, options, resolve)
+        .on("error", reject)
+        .end(`{"account":${JSON.stringify(request.account)},"cents":${request.cents}}`);
     });
-    const body = await response.text();
-    if (response.status === 402) throw new kh.Refuse("the payment was declined");
-    if (!response.ok) throw new Error(`the payment provider answered ${response.status}`);
+    const status = response.statusCode ?? 0;
+    const body = await readText(response);
+    if (status === 402) throw new kh.Refuse("the payment was declined");
+    if (status < 200 || status > 299) throw new Error(`the payment provider answered ${status}`);
     return { cents: centsIn(body) };
   },
   { concurrency: 128 },
