@@ -163,3 +163,9 @@ test("a handler cannot wait, and the compiler checks what it sends", async (t) =
   await assert.rejects(w.send(sly, "a", {}), /returned a promise/);
   await assert.rejects(w.send(wrong, "a", {}), /has the field "OF"/);
 });
+
+// A chained step starts from what the worker wrote, and any other from what the node did, which is sorted.
+test("a record has one order however busy its actor is", () => {
+  const { state } = kh.actor("box", z.record(z.string(), z.int()));
+  assert.deepEqual(Object.keys(state.load('{"b":1,"a":2}')), ["a", "b"]);
+});
