@@ -32,7 +32,7 @@ release: ## Build the last commit's release into out/release, and publish nothin
 
 release-check: release out/bin/helm ## Install each of its files elsewhere, and try it; needs root, skopeo, umoci and qemu-user-static
 	PATH="$(CURDIR)/out/bin:$$PATH" go test -tags release -count 1 -skip "TestNew|TestANew" $(if $(JOBS),-parallel $(JOBS)) ./test/install
-	RELEASE="$(CURDIR)/out/release" go test -count 1 -run PythonTutorial ./test/tutorial
+	RELEASE="$(CURDIR)/out/release" go test -count 1 -run "PythonTutorial|TypeScriptTutorial" ./test/tutorial
 
 out/bin/helm:
 	GOBIN="$(CURDIR)/out/bin" CGO_ENABLED=0 go install -trimpath helm.sh/helm/v4/cmd/helm@v4.3.2

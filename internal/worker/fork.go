@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -20,12 +21,12 @@ const forkLimit = 5 * time.Second
 // where a program may take seconds to load. So a burst of fatal messages holds up nobody for a start each. A program
 // whose library cannot fork is run anew for each worker.
 type Forker struct {
-	line string
-	busy chan struct{} // guards the rest
+	line   string
+	cannot atomic.Bool   // fork, so its workers start side by side
+	busy   chan struct{} // guards the rest
 
 	manifest []byte // of the first template
-	template Process
-	socket   *net.UnixConn
+	template *osProcess
 }
 
 // NewForker takes a line for the shell, and starts nothing.
@@ -33,6 +34,9 @@ func NewForker(line string) *Forker { return &Forker{line: line, busy: make(chan
 
 // Launch is a [Launch].
 func (f *Forker) Launch(ctx context.Context) (Process, error) {
+	if f.cannot.Load() {
+		return Command(f.line)(ctx)
+	}
 	select {
 	case f.busy <- struct{}{}:
 		defer func() { <-f.busy }()
@@ -63,21 +67,15 @@ func (f *Forker) drop() {
 		f.template.Kill()
 		f.template.Wait()
 		f.template.Close()
-		_ = f.socket.Close() // nothing is left to send
 		f.template = nil
 	}
 }
 
 // startTemplate returns the process only if it is no use as one. It is then as a plain launch would have left it.
 func (f *Forker) startTemplate(ctx context.Context) (Process, error) {
-	ours, theirs, err := socketPair()
+	p, err := startCommand(f.line)
 	if err != nil {
 		return nil, err
-	}
-	p, err := startCommand(f.line, theirs)
-	closeAll(theirs)
-	if err != nil {
-		return nil, errors.Join(err, ours.Close())
 	}
 	defer context.AfterFunc(ctx, p.Kill)()
 	go p.Wait() // which fails the read, even if some other process has the pipe
@@ -86,13 +84,14 @@ func (f *Forker) startTemplate(ctx context.Context) (Process, error) {
 		io.Reader
 		io.Writer
 	}{Reader: io.TeeReader(p.Reader, &heard)}).Receive() // the pool meets the same error
-	if hello, err := ParseHello(kind, content); err == nil && hello.Forks &&
-		(f.manifest == nil || bytes.Equal(f.manifest, hello.Manifest)) {
-		f.manifest, f.template, f.socket = hello.Manifest, p, ours
+	hello, err := ParseHello(kind, content)
+	if err == nil && hello.Forks && (f.manifest == nil || bytes.Equal(f.manifest, hello.Manifest)) {
+		f.manifest, f.template = hello.Manifest, p
 		return nil, NewConn(p).Send(KindTemplate)
 	}
+	f.cannot.Store(err == nil && f.manifest == nil)
 	p.Reader = io.MultiReader(&heard, p.Reader)
-	return p, ours.Close()
+	return p, nil
 }
 
 func socketPair() (ours *net.UnixConn, theirs *os.File, _ error) {
@@ -128,7 +127,7 @@ func (f *Forker) fork() (Process, error) {
 			int(files.step.Fd()),
 			int(reportTo.Fd()),
 		)
-		_, _, err = f.socket.WriteMsgUnix([]byte{0}, rights, nil)
+		_, _, err = f.template.socket.WriteMsgUnix([]byte{0}, rights, nil)
 	}
 	closeAll(files.reads, files.writes, reportTo)
 	if err == nil {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"os/exec"
 	"strings"
@@ -45,27 +46,32 @@ func Command(line string) Launch {
 	}
 }
 
-// startCommand gives the worker its files as descriptors 3 to 5, and any others after those.
-func startCommand(line string, others ...*os.File) (*osProcess, error) {
+// startCommand gives the worker its files as descriptors 3 to 5, and a socket as 6.
+func startCommand(line string) (*osProcess, error) {
+	ours, theirs, err := socketPair()
+	if err != nil {
+		return nil, err
+	}
 	f, err := newFiles()
-	defer closeAll(f.reads, f.writes)
+	defer closeAll(f.reads, f.writes, theirs)
 	cmd := exec.Command("/bin/sh", "-c", line)
 	cmd.Env = append(os.Environ(), variable)
-	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = os.Stderr, os.Stderr, append(
-		[]*os.File{f.reads, f.writes, f.step},
-		others...)
+	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = os.Stderr, os.Stderr, []*os.File{f.reads, f.writes, f.step, theirs}
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // so that a kill reaches all that the command starts
 	if err == nil {
 		err = cmd.Start()
 	}
 	if err != nil {
 		closeAll(f.to, f.from, f.step)
-		return nil, err
+		return nil, errors.Join(err, ours.Close())
 	}
-	return f.process(cmd.Process.Pid, func() string {
+	p := f.process(cmd.Process.Pid, func() string {
+		defer ours.Close()
 		_ = cmd.Wait() // ProcessState has the outcome
 		return cmd.ProcessState.String()
-	}), nil
+	})
+	p.socket = ours
+	return p, nil
 }
 
 // files are a worker's two pipes, with the node's ends first, and the file in which it notes its step.
@@ -112,8 +118,11 @@ type osProcess struct {
 	io.Reader
 	io.Writer
 	step *os.File
-	kill func()
-	wait func() string
+	// socket takes a template's orders. By its end any worker learns, with no need to read a frame, that the node has
+	// gone. A copy has none.
+	socket *net.UnixConn
+	kill   func()
+	wait   func() string
 }
 
 func (p *osProcess) Kill()        { p.kill() }

@@ -182,6 +182,7 @@ func awaitEnd(t *testing.T, pid string) {
 		if len(state) == 0 || state[0] == 'Z' {
 			return
 		} else if time.Now().After(end) {
+			_ = syscall.Kill(must.Get(strconv.Atoi(pid)), syscall.SIGKILL) // or it would spin for good
 			t.Fatalf("worker %s lives on", pid)
 		}
 	}

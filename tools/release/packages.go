@@ -21,6 +21,19 @@ func (r *release) npmPackage() error {
 	return os.Rename(filepath.Join(r.out, "keelhaul-"+r.version+".tgz"), r.path("npm.tgz"))
 }
 
+// npmNode names its file as Node.js names the platform, so that a script can pick it.
+func (r *release) npmNode(p platform, files []file) error {
+	cpu := map[string]string{"amd64": "x64", "arm64": "arm64"}[p.arch]
+	files = append(files, text("package.json", fmt.Appendf(nil, `{
+  "name": "keelhaul-node", "version": %q, "license": "Apache-2.0", "os": [%q], "cpu": [%q],
+  "bin": {"keelhaul": "bin/keelhaul", "keelhaul-node": "bin/keelhaul-node"}
+}`, r.version, p.os, cpu)))
+	for i := range files {
+		files[i].Name = "package/" + files[i].Name
+	}
+	return writeArchive(r.path("npm-"+p.os+"-"+cpu+".tgz"), files, r.time)
+}
+
 func (r *release) chart() error {
 	files, err := readFolder(filepath.Join(r.source, "deploy/helm/keelhaul"), "keelhaul")
 	if err != nil {

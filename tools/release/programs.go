@@ -42,7 +42,7 @@ func (r *release) programs(p platform) error {
 	if err != nil {
 		return err
 	}
-	if err := r.nodeWheel(p, env, bin, text("LICENSE", ours), text("THIRD-PARTY-LICENSES", theirs)); err != nil {
+	if err := r.nodePackages(p, env, bin, text("LICENSE", ours), text("THIRD-PARTY-LICENSES", theirs)); err != nil {
 		return err
 	}
 	contents := func(programs, docs string) ([]file, error) {

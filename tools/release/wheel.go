@@ -20,24 +20,29 @@ var wheelTags = map[platform][]string{
 	{"darwin", "arm64"}: {"macosx_12_0_arm64"},
 }
 
-// nodeWheel packs all that actors in Python need beside their library: keelhaul-node, and the operator's command, which
-// is in bin.
-func (r *release) nodeWheel(p platform, env []string, bin string, licences ...file) error {
+// nodePackages packs, for pip and for npm, all that actors need beside their library: keelhaul-node, and the operator's
+// command, which is in bin.
+func (r *release) nodePackages(p platform, env []string, bin string, licences ...file) error {
 	node := bin + "-node"
 	_, err := run(r.source, env, "go", "build", "-trimpath", "-ldflags=-w", "-o", node, "./cmd/keelhaul-node")
 	if err != nil {
 		return err
 	}
 	name := "keelhaul_node-" + r.version
-	var files []file
+	var files, programs []file
 	for _, program := range [][2]string{{"keelhaul", filepath.Join(bin, "keelhaul")}, {"keelhaul-node", node}} {
 		data, err := os.ReadFile(program[1])
 		if err != nil {
 			return err
 		}
-		f := text(name+".data/scripts/"+program[0], data)
+		f := text("bin/"+program[0], data)
 		f.Mode = 0o755
+		programs = append(programs, f)
+		f.Name = name + ".data/scripts/" + program[0]
 		files = append(files, f)
+	}
+	if err := r.npmNode(p, append(programs, licences...)); err != nil {
+		return err
 	}
 	info, tags := name+".dist-info/", wheelTags[p]
 	for _, licence := range licences {

@@ -5,6 +5,7 @@ import { z } from "zod";
 import { parse } from "../json.js";
 import { Misfit } from "./errors.js";
 import { Fault, type Form, formOf, Literal } from "./forms.js";
+import { wouldRound } from "./numbers.js";
 
 export type Schema = z.core.$ZodType;
 
@@ -24,6 +25,8 @@ export class Codec<T extends Schema = Schema> {
 
   load(text: string): z.output<T> {
     try {
+      // The node writes a float as the very one that it has, so this can only be in a z.unknown().
+      if (wouldRound(text)) throw new Fault("has a number that a float would round: keep that in a string");
       const value = this.#form.read((parse(`[${text}]`) as unknown[])[0]);
       this.#judge(value);
       return value as z.output<T>;

@@ -89,6 +89,9 @@ export function formOf(type: z.core.$ZodType, path: string, within: readonly unk
     case "record":
       if (inner(def.keyType, "'s key").schema.type !== "string") throw refuse("has keys that are not strings");
       if ("mode" in def && def.mode === "loose") throw refuse("is a loose record, which checks only some keys");
+      if (def.keyType._zod.values && def.valueType._zod.optin) {
+        throw refuse("is a record of fixed keys with a default, which nothing would fill in: use z.object()");
+      }
       return dictionary(inner(def.valueType, "[]"));
     case "object":
       if (def.catchall && def.catchall._zod.def.type !== "never") {

@@ -29,14 +29,14 @@ export class Pipes {
     for (let done = 0; done < frame.length; ) done += transfer(() => writeSync(this.sink, frame, done));
   }
 
-  /** Reads no more than the frame. `first` is its first byte, if that has been read already. */
-  receive(first?: number): Frame {
-    const head = this.#fill(Buffer.alloc(HEAD, first), first === undefined ? 0 : 1);
-    return { kind: head.toString("latin1", 4), content: this.#fill(Buffer.allocUnsafe(head.readUInt32LE()), 0) };
+  /** Reads no more than the frame. */
+  receive(): Frame {
+    const head = this.#fill(Buffer.allocUnsafe(HEAD));
+    return { kind: head.toString("latin1", 4), content: this.#fill(Buffer.allocUnsafe(head.readUInt32LE())) };
   }
 
-  #fill(buffer: Buffer, done: number): Buffer {
-    while (done < buffer.length) {
+  #fill(buffer: Buffer): Buffer {
+    for (let done = 0; done < buffer.length; ) {
       done += transfer(() => readSync(this.source, buffer, done, buffer.length - done, null));
     }
     return buffer;

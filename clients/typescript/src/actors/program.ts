@@ -80,7 +80,7 @@ export class Program {
       throw error;
     }
     const state = load(actor, start.text, start.version);
-    const before = start.version === "0" ? "" : indexedBefore(actor, state);
+    const before = start.version === "0" ? "" : indexedBefore(actor, start.text, start.version);
     const occasion = told ? (parse(told) as Occasion) : {};
     const effects = new Effects(ask);
     const t = new Turn(state, actor.name, JSON.parse(key), Number(position), now, occasion, effects);
@@ -105,15 +105,14 @@ export class Program {
     const done = `${reply}\t${effects.list.length ? `[${effects.list.join(",")}]` : ""}\t${before}`;
     if (effects.ends) return { answer: `.\t\t${done}\t` };
     const saved = actor.state.dump(t.state);
-    // An index is given the state as it will be read, since the order of a record's keys may differ.
-    const after = actor.indexes.length ? indexed(actor, actor.state.load(saved), "*") : "";
+    const after = actor.indexes.length ? indexed(actor, saved, PRESENT, "*") : "";
     return { answer: `.\t${saved}\t${done}\t${after}`, left: { text: saved, version: PRESENT } };
   }
 
   #inspect([, number, , , , which, text, version]: Line): Outcome {
     const actor = this.actors[Number(number)]!;
-    const state = load(actor, text, version);
-    return { answer: which ? `.\t\t\t\t\t${indexed(actor, state, which)}` : `.\t${actor.state.dump(state)}\t\t\t\t` };
+    if (which) return { answer: `.\t\t\t\t\t${indexed(actor, text, version, which)}` };
+    return { answer: `.\t${actor.state.dump(load(actor, text, version))}\t\t\t\t` };
   }
 
   /** Makes one attempt at a call. It answers as soon as the signal is aborted, whatever the provider does. */
@@ -167,16 +166,18 @@ function load(actor: Actor, text: string, version: string): unknown {
   return actor.state.load(earlier ? actor.state.dumpInput(earlier.upgrade(earlier.codec.load(text))) : text);
 }
 
-/** `which` is an index's number, or "*" for all. */
-function indexed(actor: Actor, state: unknown, which: string): string {
-  const wanted = (i: number) => which === "*" || which === String(i);
-  return JSON.stringify(actor.indexes.map((index, i) => (wanted(i) ? spell(index.value(state), index.kind) : null)));
+/** `which` is an index's number, or "*" for all. Each has its own copy of the state, since sort() changes an array. */
+function indexed(actor: Actor, text: string, version: string, which: string): string {
+  const values = actor.indexes.map(({ value, kind }, i) =>
+    which === "*" || which === String(i) ? spell(value(load(actor, text, version)), kind) : null,
+  );
+  return JSON.stringify(values);
 }
 
 /** Is empty for a state that an index cannot take, which may be older than it. So a turn can still mend that. */
-function indexedBefore(actor: Actor, state: unknown): string {
+function indexedBefore(actor: Actor, text: string, version: string): string {
   try {
-    return actor.indexes.length ? indexed(actor, state, "*") : "";
+    return actor.indexes.length ? indexed(actor, text, version, "*") : "";
   } catch {
     return "";
   }

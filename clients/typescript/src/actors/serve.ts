@@ -7,9 +7,9 @@ import { hello } from "./manifest.js";
 import { stubs } from "./messages.js";
 import { Closed, type Frame, HEAD, Pipes } from "./pipes.js";
 import { type Part, Program } from "./program.js";
-import { Watchdog } from "./watchdog.js";
+import { watch } from "./watchdog.js";
 
-const [FROM_NODE, TO_NODE, STEP_FILE] = [3, 4, 5];
+const [FROM_NODE, TO_NODE, STEP_FILE, LIFELINE] = [3, 4, 5, 6];
 
 /**
  * Serves actor types, and the services that have providers here, to the node that has started this process.
@@ -25,11 +25,11 @@ export function serve(...parts: Part[]): void {
   delete process.env._KEELHAUL_WORKER;
   for (const signal of ["SIGINT", "SIGTERM"]) process.on(signal, () => {}); // a stopping node needs its workers
   const pipes = new Pipes(FROM_NODE, TO_NODE);
-  const watchdog = new Watchdog(FROM_NODE);
   orExit(() => {
     pipes.send("H", greeting);
     const first = pipes.receive();
-    if (first.kind === "S") takeSteps(program, pipes, watchdog, first);
+    watch(LIFELINE); // no sooner, so that a worker is ready as early as can be
+    if (first.kind === "S") takeSteps(program, pipes, first);
     else makeCalls(program, pipes, first);
   });
 }
@@ -43,7 +43,7 @@ function orExit<T>(work: () => T): T {
   }
 }
 
-function takeSteps(program: Program, pipes: Pipes, watchdog: Watchdog, first: Frame): never {
+function takeSteps(program: Program, pipes: Pipes, first: Frame): never {
   const noted = Buffer.alloc(4);
   const note = (step: number) => {
     noted.writeUInt32LE(step);
@@ -51,12 +51,9 @@ function takeSteps(program: Program, pipes: Pipes, watchdog: Watchdog, first: Fr
   };
   const exchange = (kind: string, text: string, step?: number) => {
     pipes.send(kind, text, step);
-    const { content } = pipes.receive(watchdog.reclaim());
-    watchdog.lend();
-    return content.toString();
+    return pipes.receive().content.toString();
   };
   const ask = (step: number, query: string) => orExit(() => exchange("R", query, step));
-  watchdog.lend();
   for (let frame = first.content.toString(); ; ) frame = exchange("S", program.takeSteps(frame, note, ask));
 }
 

@@ -1,51 +1,17 @@
-// Ends a worker that is in an endless loop when its node is killed.
-//
-// Node.js can learn that a pipe has closed only by reading it. So a thread looks twice a second, and if handlers are
-// running it takes over the read of the next byte. It hands that byte to the main thread, or ends the process.
+// Ends a worker whose node has been killed, even if a handler or a provider is in an endless loop.
 
 import { Worker } from "node:worker_threads";
-
-const [IDLE, BUSY, READING, HAS_BYTE] = [0, 1, 2, 3];
 
 // It is text, so that it survives a bundler.
 const THREAD = `
 (async () => {
-  const { readSync } = await import("node:fs");
-  const { shared, source } = (await import("node:worker_threads")).workerData;
-  const byte = Buffer.alloc(1);
-  const read = () => {
-    try {
-      return readSync(source, byte, 0, 1, null);
-    } catch (error) {
-      return error.code === "EINTR" ? read() : 0;
-    }
-  };
-  setInterval(() => {
-    if (Atomics.compareExchange(shared, 0, ${BUSY}, ${READING}) !== ${BUSY}) return;
-    if (read() === 0) process.kill(process.pid, "SIGKILL");
-    Atomics.store(shared, 1, byte[0]);
-    Atomics.store(shared, 0, ${HAS_BYTE});
-    Atomics.notify(shared, 0);
-  }, 500);
+  const { Socket } = await import("node:net");
+  const { workerData: fd } = await import("node:worker_threads");
+  const end = () => process.kill(process.pid, "SIGKILL");
+  new Socket({ fd, writable: false }).on("error", end).on("close", end).resume();
 })();`;
 
-export class Watchdog {
-  readonly #shared = new Int32Array(new SharedArrayBuffer(8)); // the state, and the byte
-
-  constructor(source: number) {
-    new Worker(THREAD, { eval: true, execArgv: [], workerData: { shared: this.#shared, source } }).unref();
-  }
-
-  /** Lets the thread read, until {@link reclaim}. */
-  lend(): void {
-    Atomics.store(this.#shared, 0, BUSY);
-  }
-
-  /** If the thread has begun to read, this waits for its byte and returns it. */
-  reclaim(): number | undefined {
-    if (Atomics.compareExchange(this.#shared, 0, BUSY, IDLE) === BUSY) return undefined;
-    while (Atomics.load(this.#shared, 0) === READING) Atomics.wait(this.#shared, 0, READING);
-    Atomics.store(this.#shared, 0, IDLE);
-    return Atomics.load(this.#shared, 1);
-  }
+/** Has a thread wait for the end of a socket that only the node holds open. */
+export function watch(socket: number): void {
+  new Worker(THREAD, { eval: true, execArgv: [], workerData: socket }).unref();
 }

@@ -2,6 +2,7 @@
 
 import { execFileSync, spawn } from "node:child_process";
 import { closeSync, mkdtempSync, openSync, rmSync } from "node:fs";
+import { createRequire } from "node:module";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 
@@ -55,9 +56,9 @@ interface Result {
 /**
  * A set of actors, and a clock that stands at midnight UTC on 1 January 2000 until it is moved.
  *
- * It runs `keelhaul-node`, which must be on the PATH, so values are stored and judged as on a cluster. Handlers and
- * providers run in this process, where mocks and breakpoints work. Each method resolves when all that it has set off
- * has happened. Close it at the end.
+ * It runs `keelhaul-node`, from the package of that name or the PATH, so values are stored and judged as on a cluster.
+ * Handlers and providers run in this process, where mocks and breakpoints work. Each method resolves when all that it
+ * has set off has happened. Close it at the end.
  */
 export class World {
   #pipes: Pipes | undefined = startNode();
@@ -196,7 +197,7 @@ export class World {
       result = JSON.parse(await this.#serveUntilResult(writeDocument(command)));
     } catch (error) {
       this.close(); // the two sides are out of step
-      throw error instanceof Closed ? new Error("keelhaul-node has ended, or is not on the PATH") : error;
+      throw error instanceof Closed ? new Error("keelhaul-node has ended, or is not installed") : error;
     }
     if (result.refused !== undefined) throw new Refusal(result.refused);
     if (result.not_yet !== undefined) throw new NotYet(result.not_yet);
@@ -236,13 +237,21 @@ function startNode(): Pipes {
   try {
     const [to, from] = [join(folder, "to"), join(folder, "from")];
     execFileSync("mkfifo", [to, from]);
-    const script = 'exec keelhaul-node world <"$0" >"$1"';
-    const node = spawn("/bin/sh", ["-c", script, to, from], { stdio: ["ignore", "ignore", "inherit"] });
+    const script = 'exec "$2" world <"$0" >"$1"';
+    const node = spawn("/bin/sh", ["-c", script, to, from, nodeProgram()], { stdio: ["ignore", "ignore", "inherit"] });
     if (node.pid === undefined) throw new Error("no process could be started for the world");
     node.unref();
     const sink = openSync(to, "w");
     return new Pipes(openSync(from, "r"), sink);
   } finally {
     rmSync(folder, { recursive: true });
+  }
+}
+
+function nodeProgram(): string {
+  try {
+    return createRequire(import.meta.url).resolve("keelhaul-node/bin/keelhaul-node");
+  } catch {
+    return "keelhaul-node";
   }
 }

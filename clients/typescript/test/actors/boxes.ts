@@ -1,6 +1,6 @@
 // The worker of test/workers/mixed. It misbehaves on request, and in the way that the file which $FLAW names says.
 
-import { existsSync, readFileSync } from "node:fs";
+import { existsSync, readFileSync, writeFileSync } from "node:fs";
 import { setTimeout } from "node:timers/promises";
 
 import * as kh from "keelhaul/actors";
@@ -32,6 +32,11 @@ const doubling = kh.service("doubling", Cents, Cents).provide(
   },
   { timeoutMs: 2000 },
 );
+
+const spinning = kh.service("spinning", Cents, Cents).provide(() => {
+  writeFileSync(`${process.env.FLAW}.spinning`, String(process.pid));
+  for (;;);
+});
 
 if (flaw === "stub") kh.message("account", "charge", z.object({ CENTS: z.int() }));
 if (flaw === "union") box.collection("either", z.union([z.int(), z.string()]));
@@ -72,12 +77,8 @@ box.on("trouble", { body: Trouble, reply: z.int() }, (t, { how }) => {
   }
   if (how === "leak") leaked.push(Buffer.alloc(128 << 20, 1));
   if (how === "raise") throw new RangeError(`no ${how}\n    at no raise`);
-  if (how === "slow") {
-    sleep(600); // so that the watchdog reads the first byte of the next frame
-    log.put(t, how, how);
-    return log.count(t);
-  }
+  if (how === "spin") t.call(spinning, {}, { then: heard({}) });
   return process.pid;
 });
 
-kh.serve(box, doubling, counting);
+kh.serve(box, doubling, counting, spinning);

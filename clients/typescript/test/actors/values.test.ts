@@ -39,6 +39,7 @@ test("a schema that could lose a value does not start, and says where and why", 
     [z.int().catch(0), /passes over/],
     [z.looseObject({}), /takes fields that it does not declare/],
     [z.record(z.int(), z.int()), /keys that are not strings/],
+    [z.record(z.enum(["a"]), z.int().default(1)), /fixed keys with a default/],
     [z.literal(["a", 1]), /several types/],
     [z.uint64(), /is unsigned/],
     [z.instanceof(URL), /"custom"/],
@@ -108,6 +109,32 @@ test("an integer beyond 2^53 is never rounded, and waits for a release that can 
   await assert.rejects(w.sendJson(narrow, "b", "set", "9007199254740993"), /message "set".*is beyond 2\^53/);
   await w.deploy(wide);
   assert.deepEqual(await w.read(wide, "a"), { n: 2n ** 53n + 1n });
+});
+
+test("a number in any JSON comes back as the same, or is rejected", async (t) => {
+  const box = kh.actor("box", Nothing);
+  box.on("echo", { body: z.object({ any: z.unknown() }), reply: z.unknown() }, (_, m) => m.any);
+  const w = await start(t, box);
+  const echo = (json: string) => w.sendJson(box, "a", "echo", `{"any": ["\\"", {"n": ${json}}]}`);
+  for (const json of ["0.1", "-0.0", "0e999", "1.1000000000000000000", "0.30000000000000004", "1E+300", "5e-324"]) {
+    assert.deepEqual(await echo(json), ['"', { n: Number(json) }]);
+  }
+  assert.deepEqual(await echo("-12345678901234567890123"), ['"', { n: -12345678901234567890123n }]);
+  assert.deepEqual(await echo('"0.12345678901234567890"'), ['"', { n: "0.12345678901234567890" }]);
+  for (const json of ["0.12345678901234567890", "9007199254740993.0", "9007199254740993e0", "1e400", "-1e-400"]) {
+    await assert.rejects(echo(json), /a number that a float would round/, json);
+  }
+});
+
+test("an index that changes the state changes only its own copy", async (t) => {
+  const box = kh.actor("box", z.object({ queue: z.array(z.string()).default([]) }));
+  box.index("least", { kind: "text" }, (state) => state.queue.sort()[0] ?? null);
+  box.index("first", { kind: "text" }, (state) => state.queue[0] ?? null);
+  const join = box.on("join", { body: z.string() }, (t, name) => void t.state.queue.push(name));
+  const w = await start(t, box);
+  for (const name of "cab") await w.send(join, "q", name);
+  assert.deepEqual(await w.read(box, "q"), { queue: ["c", "a", "b"] });
+  assert.deepEqual(await w.find(box, "first", { eq: "c" }), ["q"]);
 });
 
 test("zod changes no value, and a record has no inherited keys", async (t) => {
