@@ -1,4 +1,5 @@
-// Parcelwise in TypeScript. It has the actors of the Go program, under the same names and with the same stored fields.
+// Parcelwise in TypeScript. It has the actors of the Go program, under the same names. Python's can take over its data.
+// Go's cannot, since a time is stored as a string here.
 //
 //     npm install && npm run build && keelhaul-node dev build/parcelwise.js
 //
