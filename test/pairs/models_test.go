@@ -11,3 +11,8 @@ func TestNoReleaseInPythonLosesOrMisreadsAValue(t *testing.T) {
 	t.Parallel()
 	clustertest.RunPython(t, "models.py", fmt.Sprint(*first), fmt.Sprint(*count))
 }
+
+func TestNoReleaseInTypeScriptLosesOrMisreadsAValue(t *testing.T) {
+	t.Parallel()
+	clustertest.RunTypeScript(t, "models.js", fmt.Sprint(*first), fmt.Sprint(*count))
+}
