@@ -15,6 +15,7 @@
 # PARCELWISE (the program, with its keelhaul beside it; default bin/parcelwise under the current folder),
 # KEELHAUL (the one that makes the load of a client phase; default that same one),
 # PYTHON (an interpreter with pydantic, restate-sdk and granian: the handlers of Keelhaul and Restate then run in that),
+# TYPESCRIPT=1 (they run in Node.js, after `make client-tools`),
 # BIDI=1 (streaming to the Restate service), RESTATE_VERSION and RESTATE_* for the server.
 set -euo pipefail
 system=${1:?usage: run.sh restate|postgres|batching|floor|keelhaul [PHASE...]}
@@ -27,6 +28,9 @@ all=$(taskset -pc $$ | sed 's/.*: //')
 if [ -n "${PYTHON:-}" ]; then
   : "${PARCELWISE:=$PWD/bin/keelhaul-node}"
   export PYTHONPATH=$here:$here/../../clients/python/src KEELHAUL_WORKER="$PYTHON $here/../../examples/parcelwise/python/parcelwise.py"
+elif [ -n "${TYPESCRIPT:-}" ]; then
+  : "${PARCELWISE:=$PWD/bin/keelhaul-node}"
+  export KEELHAUL_WORKER="node typescript/parcelwise.js"
 fi
 export PARCELWISE=${PARCELWISE:-$PWD/bin/parcelwise}
 export KEELHAUL=${KEELHAUL:-${PARCELWISE%/*}/keelhaul}
@@ -45,6 +49,13 @@ if [ -z "${PEERBENCH_ISOLATED:-}" ]; then
     floor) ;;
     *) echo "unknown system $system" && exit 2 ;;
   esac >&2
+  if [ -n "${TYPESCRIPT:-}" ]; then (
+    mkdir -p typescript && cd typescript
+    cp "$here/restate_service.ts" "$here/../../examples/parcelwise/typescript/parcelwise.ts" .
+    [ -d node_modules ] || { echo '{"type": "module"}' >package.json && npm install --no-audit --no-fund \
+      "$here/../../clients/typescript" zod@4.7.4 @restatedev/restate-sdk@1.18.4 typescript@7.1.2 @types/node@20.19.9; }
+    npx tsc --ignoreConfig --strict --skipLibCheck --module nodenext --types node ./*.ts
+  ) >&2; fi
   WORK=$PWD PEERBENCH_ISOLATED=1 exec unshare --net bash "$here/run.sh" "$system" "$@"
 fi
 ip link set lo up
@@ -117,6 +128,8 @@ TOML
   done
   if [ -n "${PYTHON:-}" ]; then
     start service "$PYTHON" -m granian --interface asgi --http 2 --workers 6 --port "$PORT" --log-level error restate_service:app
+  elif [ -n "${TYPESCRIPT:-}" ]; then
+    start service node typescript/restate_service.js "$PORT"
   else
     start service env GOGC=400 "$bench" restate "127.0.0.1:$PORT"
   fi

@@ -71,7 +71,7 @@ func (b bench) run(broken, program, dir string, env []string, args ...string) (o
 	ctx, cancel := context.WithTimeout(context.Background(), runLimit)
 	defer cancel()
 	cmd := exec.CommandContext(ctx, program, args...)
-	cmd.Dir, cmd.Env = dir, append(env, switchVar+"="+broken)
+	cmd.Dir, cmd.Env = dir, append(env, switchVar+"="+broken, riggedVar+"="+b.dir)
 	out, err := cmd.CombinedOutput()
 	return string(out), err
 }

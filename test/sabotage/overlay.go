@@ -14,12 +14,15 @@ import (
 // switchVar names the safeguard that a process runs without.
 const switchVar = "KEELHAUL_SABOTAGE"
 
-// sources are the texts of Go files, by their paths.
+// riggedVar names the folder of the rigged TypeScript, which its tests compile for themselves.
+const riggedVar = "KEELHAUL_RIGGED"
+
+// sources are the texts of Go and TypeScript files, by their paths.
 type sources map[string]string
 
 // under lists the files that a safeguard's code may be in, and reads those that are new.
 func (all sources) under(place string) (files []string, err error) {
-	if !strings.HasSuffix(place, ".go") {
+	if path.Ext(place) == "" {
 		place += "/*.go"
 	}
 	names, _ := filepath.Glob(place) // the pattern is sound
@@ -58,7 +61,11 @@ func (all sources) rig(s safeguard, files []string) (string, error) {
 		return "", fmt.Errorf("%s: %s has %q %d times, not once; bring its entry in test/sabotage up to date", s.name, s.file, s.find, len(places))
 	}
 	at := places[0]
-	put := strings.ReplaceAll(at.put, "BROKEN", fmt.Sprintf("(sabotaged == %q)", s.name))
+	variable := "sabotaged"
+	if path.Ext(at.file) == ".ts" {
+		variable = "process.env." + switchVar
+	}
+	put := strings.ReplaceAll(at.put, "BROKEN", fmt.Sprintf("(%s == %q)", variable, s.name))
 	all[at.file] = strings.Replace(all[at.file], at.code, put, 1)
 	return at.file, nil
 }
@@ -80,6 +87,9 @@ func rigged() (sources, error) {
 		}
 		dir := path.Dir(file)
 		changed[file] = all[file]
+		if path.Ext(file) == ".ts" {
+			continue
+		}
 		changed[dir+"/sabotaged.go"] = fmt.Sprintf("package %s\nimport \"os\"\nvar sabotaged = os.Getenv(%q)\n", path.Base(dir), switchVar)
 	}
 	return changed, errors.Join(lost...)
@@ -91,6 +101,17 @@ func writeOverlay(dir string) (string, error) {
 	files, err := rigged()
 	if err != nil {
 		return "", err
+	}
+	for file, text := range files {
+		if path.Ext(file) != ".ts" {
+			continue
+		}
+		delete(files, file)
+		file = filepath.Join(dir, file)
+		err := errors.Join(os.MkdirAll(filepath.Dir(file), 0o755), os.WriteFile(file, []byte(text), 0o644))
+		if err != nil {
+			return "", err
+		}
 	}
 	return seeded.Overlay(dir, files, "")
 }
