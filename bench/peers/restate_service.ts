@@ -1,6 +1,7 @@
 // The virtual object of restate.go, in TypeScript, in six processes.
 
 import cluster from "node:cluster";
+import http2 from "node:http2";
 
 import * as restate from "@restatedev/restate-sdk";
 import { z } from "zod";
@@ -32,5 +33,6 @@ const shipment = restate.object({
 if (cluster.isPrimary) {
   for (let i = 0; i < 6; i++) cluster.fork({ RESTATE_LOGGING: "ERROR" });
 } else {
-  await restate.serve({ services: [shipment], port: Number(process.argv[2]), bidirectional: process.env.BIDI === "1" });
+  const handler = restate.createEndpointHandler({ services: [shipment], bidirectional: process.env.BIDI === "1" });
+  http2.createServer(handler).listen(Number(process.argv[2]));
 }

@@ -15,7 +15,7 @@
 # PARCELWISE (the program, with its keelhaul beside it; default bin/parcelwise under the current folder),
 # KEELHAUL (the one that makes the load of a client phase; default that same one),
 # PYTHON (an interpreter with pydantic, restate-sdk and granian: the handlers of Keelhaul and Restate then run in that),
-# TYPESCRIPT=1 (they run in Node.js, after `make client-tools`),
+# TYPESCRIPT=1 (they run in Node.js, which for Restate must be 22 or later, after `make client-tools`),
 # BIDI=1 (streaming to the Restate service), RESTATE_VERSION and RESTATE_* for the server.
 set -euo pipefail
 system=${1:?usage: run.sh restate|postgres|batching|floor|keelhaul [PHASE...]}
