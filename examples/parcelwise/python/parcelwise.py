@@ -1,4 +1,4 @@
-"""Parcelwise in Python. It has the actors of the Go program, under the same names and with the same stored fields.
+"""Parcelwise in Python. It has the actors of the Go program, under the same names.
 
     keelhaul-node dev parcelwise.py
 

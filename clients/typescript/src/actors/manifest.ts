@@ -19,11 +19,13 @@ export function hello(actors: Actor[], services: Service[], stubs: Message[]): s
   return writeDocument({ protocol: PROTOCOL, pid: process.pid, code: digest(actors), manifest });
 }
 
-/** Tells releases apart by their main file and their functions' text. The node checks its indexes after each. */
+/** Tells releases apart by their functions and the files that declare those. The node checks its indexes after each. */
 function digest(actors: Actor[]): number {
   const hash = createHash("sha256");
-  const main = process.argv[1];
-  if (main && statSync(main, { throwIfNoEntry: false })?.isFile()) hash.update(readFileSync(main));
+  for (const name of new Set([process.argv[1] ?? "", ...actors.flatMap(({ files }) => [...files])])) {
+    const file = name.startsWith("file:") ? new URL(name) : name;
+    if (statSync(file, { throwIfNoEntry: false })?.isFile()) hash.update(readFileSync(file));
+  }
   for (const { handlers, indexes, earlier } of actors) {
     hash.update([handlers.map((h) => h.run), indexes.map((x) => x.value), earlier.map((e) => e.upgrade)].join());
   }
