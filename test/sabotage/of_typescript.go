@@ -46,11 +46,19 @@ var _ = guard([]safeguard{
 		unseen: noTypeScript,
 	},
 	{
-		name: "a record in TypeScript keeps the key __proto__",
+		name: "TypeScript keeps no value that zod has not judged",
 		file: typeScript + "forms.ts",
-		find: `= Object.create(null);`,
-		put:  `= BROKEN ? {} : Object.create(null);`,
-		pkg:  "test/pairs", test: "TestNoReleaseInTypeScriptLosesOrMisreadsAValue",
+		find: `if (fault) throw`,
+		put:  `if (!BROKEN && fault) throw`,
+		pkg:  "test/workers", test: "TestTypeScriptLosesNoValueInSilence",
+		unseen: noTypeScript,
+	},
+	{
+		name: "a turn in TypeScript leaves no work undone",
+		file: typeScript + "program.ts",
+		find: `deferred() !== before`,
+		put:  `!BROKEN && deferred() !== before`,
+		pkg:  "test/workers", test: "TestTypeScriptLosesNoValueInSilence",
 		unseen: noTypeScript,
 	},
 	{
@@ -67,6 +75,14 @@ var _ = guard([]safeguard{
 		find: `watch(LIFELINE);`,
 		put:  `if (!BROKEN) watch(LIFELINE);`,
 		pkg:  "test/workers", test: "TestAProviderInALoopDoesNotOutliveItsNode",
+		unseen: noTypeScript,
+	},
+	{
+		name: "TypeScript writes all the digits of a bigint",
+		file: typeScript + "forms.ts",
+		find: `throw new Fault("has more than 64 bits");`,
+		put:  `throw new Fault("has more than 64 bits"); if (BROKEN) return String(Number(value));`,
+		pkg:  "test/pairs", test: "TestNoReleaseInTypeScriptLosesOrMisreadsAValue",
 		unseen: noTypeScript,
 	},
 })

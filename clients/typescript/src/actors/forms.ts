@@ -43,15 +43,25 @@ const JUDGES = new Set([
   "length_equals", "string_format", "custom", "describe", "meta",
 ]);
 
-export function formOf(type: z.core.$ZodType, path: string, within: readonly unknown[] = []): Form {
+interface Check {
+  check?: string;
+  format?: string;
+  normalize?: boolean;
+  fn?: unknown;
+}
+
+export function formOf(type: z.core.$ZodType, path: string, within: z.core.$ZodType[] = []): Form {
   const def = (type as z.core.$ZodTypes | undefined)?._zod?.def;
   const refuse = (why: string) => new DeclarationError(`${path} ${why}`);
   if (!def) throw refuse("is not a schema of zod 4");
   if (within.includes(type)) throw refuse("contains itself: keep its parts in an array, or declare it z.unknown()");
   if ("coerce" in def && def.coerce) throw refuse("is coerced, and the node takes only values of the declared kind");
-  const checks = [def, ...(def.checks ?? []).map((check) => check._zod.def)] as { check?: string; format?: string }[];
-  if (checks.some(({ check }) => check !== undefined && !JUDGES.has(check))) {
+  const checks = [def, ...(def.checks ?? []).map((check) => check._zod.def)] as Check[];
+  if (checks.some(({ check, normalize }) => normalize || (check !== undefined && !JUDGES.has(check)))) {
     throw refuse("has a check that may change its value, such as .trim(): do that in the handler");
+  }
+  if (checks.some(({ fn }) => Object.prototype.toString.call(fn) === "[object AsyncFunction]")) {
+    throw refuse("has an async check, and a turn does not wait");
   }
   const has = (...formats: string[]) => checks.some(({ format }) => formats.includes(format ?? ""));
   const inner = (part: z.core.$ZodType, step = "") => formOf(part, path + step, [...within, type]);
@@ -65,6 +75,7 @@ export function formOf(type: z.core.$ZodType, path: string, within: readonly unk
       if (has("uint64")) throw refuse("is unsigned, and an integer is stored with a sign: use z.int64()");
       return BIGINT;
     case "string":
+      if (has("url")) return guarded(TEXT, (url) => faultOfUrl(type, url));
       if (has("datetime")) return { ...TEXT, schema: { type: "string", format: "date-time" } };
       return has("date") ? { ...TEXT, schema: { type: "string", format: "date" } } : TEXT;
     case "enum":
@@ -92,7 +103,7 @@ export function formOf(type: z.core.$ZodType, path: string, within: readonly unk
       if (def.keyType._zod.values && def.valueType._zod.optin) {
         throw refuse("is a record of fixed keys with a default, which nothing would fill in: use z.object()");
       }
-      return dictionary(inner(def.valueType, "[]"));
+      return guarded(dictionary(inner(def.valueType, "[]")), (record) => faultOfRecord(def, [...within, type], record));
     case "object":
       if (def.catchall && def.catchall._zod.def.type !== "never") {
         throw refuse("takes fields that it does not declare: keep those in a z.record()");
@@ -107,6 +118,40 @@ export function formOf(type: z.core.$ZodType, path: string, within: readonly unk
       );
   }
   throw refuse(ADVICE[def.type] ?? `is of zod's type "${def.type}", which cannot be stored`);
+}
+
+/** Adds a check to a form, where zod would judge another value than the one that is kept. */
+function guarded(form: Form, faultOf: (value: unknown) => string | undefined): Form {
+  const check = (value: unknown) => {
+    const fault = faultOf(value);
+    if (fault) throw new Fault(fault);
+    return value;
+  };
+  return {
+    schema: form.schema,
+    read: (json) => check(form.read(json)),
+    write(value, fill) {
+      const text = form.write(value, fill);
+      check(value);
+      return text;
+    },
+  };
+}
+
+/** zod passes over the key __proto__, and hides it from the refinements of the record and of what holds that. */
+function faultOfRecord(def: z.core.$ZodRecordDef, holders: z.core.$ZodType[], record: unknown): string | undefined {
+  const entry = Object.getOwnPropertyDescriptor(record, "__proto__");
+  if (!entry) return undefined;
+  if (holders.some(({ _zod }) => _zod.def.checks?.some((check) => check._zod.def.check === "custom"))) {
+    return "has the key __proto__, which its refinement would not see";
+  }
+  const valid = z.safeParse(def.keyType, "__proto__").success && z.safeParse(def.valueType, entry.value).success;
+  return valid ? undefined : "is not valid at the key __proto__";
+}
+
+function faultOfUrl(type: z.core.$ZodType, url: unknown): string | undefined {
+  const { success, data } = z.safeParse(type, url);
+  return success && data !== url ? "is a URL only without its white space" : undefined;
 }
 
 /** Returns a field's default as JSON, if it has one. The node fills it in, so it must always be the same. */
@@ -251,8 +296,9 @@ function list(item: Form): Form {
 /** A class's instance would come back without its class. The test allows for another realm's Object. */
 function plain(value: unknown): Record<string, unknown> {
   expect(typeof value === "object" && value !== null, "a plain object", value);
-  const parent: unknown = Object.getPrototypeOf(value);
-  expect(parent === null || Object.getPrototypeOf(parent) === null, "a plain object", value);
+  const parent: object | null = Object.getPrototypeOf(value);
+  const isRoot = (o: object) => Object.getPrototypeOf(o) === null && typeof o.isPrototypeOf === "function";
+  expect(parent === null || isRoot(parent), "a plain object", value);
   return value as Record<string, unknown>;
 }
 

@@ -1,8 +1,11 @@
 // Takes steps and makes calls. docs/internals/worker-protocol.md in Keelhaul's source describes the lines.
 
+import { z } from "zod";
+
 import { parse } from "../json.js";
 import { Actor, type Handler, spell } from "./actor.js";
 import type { Codec } from "./codec.js";
+import { deferred } from "./deferred.js";
 import { DeclarationError, Misfit, NotSent, NotYet, Refusal, Refuse, TimedOut, Unanswered } from "./errors.js";
 import { type Answer, Service } from "./messages.js";
 import { Effects, type Occasion, Turn } from "./turn.js";
@@ -53,7 +56,11 @@ export class Program {
       note(i + 1);
       const line = text.split("\t") as Line;
       try {
+        const before = deferred();
         outcome = line[0] === "t" ? this.#turn(line, outcome.left, (query) => ask(i + 1, query)) : this.#inspect(line);
+        if (deferred() !== before && outcome.answer.startsWith(".")) {
+          throw new Misfit("the turn made a promise or a timer, which would never run: use ask, call or setTimer");
+        }
         if (outcome.answer.length > LONGEST_ANSWER) {
           throw new Misfit("the turn would write too much: move what grows into a collection");
         }
@@ -145,7 +152,7 @@ export class Program {
       return verdict("F", log, log);
     }
     const [message, stack] = [String(error.message), String(error.stack)];
-    const first = message.split("\n")[0]!;
+    const first = (error instanceof z.core.$ZodError ? z.prettifyError(error) : message).split("\n")[0]!;
     // A stack begins with the message, whose own lines may look like frames.
     const frames = stack.slice(stack.indexOf(message) + message.length).split("\n");
     const ours = new URL(".", import.meta.url).href;

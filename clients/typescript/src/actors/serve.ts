@@ -11,6 +11,8 @@ import { watch } from "./watchdog.js";
 
 const [FROM_NODE, TO_NODE, STEP_FILE, LIFELINE] = [3, 4, 5, 6];
 
+class Aborted extends Error {}
+
 /**
  * Serves actor types, and the services that have providers here, to the node that has started this process.
  * Call it last. A worker that takes turns never returns from it, and runs no timer or promise.
@@ -61,7 +63,7 @@ function makeCalls(program: Program, pipes: Pipes, first: Frame): void {
   const underWay = new Map<number, AbortController>();
   const take = ({ kind, content }: Frame) => {
     const number = content.readUInt32LE();
-    if (kind !== "C") return underWay.get(number)?.abort(new Error("the attempt was cancelled"));
+    if (kind !== "C") return underWay.get(number)?.abort(new Aborted("the attempt ran out of time, or was called off"));
     const control = new AbortController();
     underWay.set(number, control);
     void program.attempt(content.toString("utf8", 4), control.signal).then((answer) => {

@@ -11,7 +11,7 @@ const below = (n: number) => (seed = (seed * 48271) % 2147483647) % n;
 const pick = <T>(choices: T[]) => choices[below(choices.length)]!;
 const some = <T>(make: () => T) => Array.from({ length: below(4) }, make);
 
-const TEXTS = ["", "a", "A", "10", "9", "\0\t\n", '"\\', "\\u0041", "😀", "\uffff", "\u2028", ":9007199254740993", "<&>"];
+const TEXTS = ["", "a", "A", "10", "9", "\0\t\n", '"\\', "\\u0041", "😀", "\uffff", "\u2028", ":9007199254740993", "<"];
 const KEYS = [...TEXTS, "__proto__", "constructor", "toJSON"];
 const NAMES = ["a", "A", "note", "NOTE", "0", "é", "$ref", "a.b", "then", "length", "type", "default"];
 const FLOATS = [0, -0, 1, 0.1, -1e-7, 5e-324, 2 ** 53, 2 ** 63, 1e20, 1e21, 123456789012345680000, Number.MAX_VALUE];

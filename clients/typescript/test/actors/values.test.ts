@@ -36,6 +36,8 @@ test("a schema that could lose a value does not start, and says where and why", 
     [z.preprocess(String, z.string()), /is transformed/],
     [z.string().trim(), /may change its value/],
     [z.email().toLowerCase(), /may change its value/],
+    [z.url({ normalize: true }), /may change its value/],
+    [z.string().refine(async () => true), /an async check/],
     [z.coerce.number(), /is coerced/],
     [z.int().catch(0), /passes over/],
     [z.looseObject({}), /takes fields that it does not declare/],
@@ -87,6 +89,7 @@ test("what would not come back is not saved", async (t) => {
     [{ any: new Map([[1, 2]]) }, /an instance of Map/],
     [{ any: [new Date()] }, /an instance of Date/],
     [{ any: { a: undefined } }, /not undefined/],
+    [{ any: Object.create(Object.assign(Object.create(null), { a: 1 })) }, /takes a plain object/],
     [{ any: 1n }, /a small bigint/],
   ];
   const box = kh.actor("box", State);
@@ -161,7 +164,7 @@ test("zod changes no value, and a record has no inherited keys", async (t) => {
     url: z.url().default("http://a/"),
     seen: z.record(z.string(), z.int()).default({}),
   });
-  const given = { zero: -0, time: "2030-01-31T08:00:00.123456789+05:30", url: " http://b/ " };
+  const given = { zero: -0, time: "2030-01-31T08:00:00.123456789+05:30", url: "HTTP://B" };
   const box = kh.actor("box", State);
   const see = box.on("see", { body: z.string() }, (t, key) => {
     Object.assign(t.state, given);
@@ -172,6 +175,37 @@ test("zod changes no value, and a record has no inherited keys", async (t) => {
   const { seen, ...rest } = await w.read(box, "a");
   assert.deepEqual(rest, given);
   assert.deepEqual(Object.entries(seen).flat(), ["__proto__", 2, "constructor", 1, "toString", 1]);
+});
+
+test("no value gets past a check because zod has judged another", async (t) => {
+  const box = kh.actor("box", Nothing);
+  box.on("record", { body: z.record(z.string(), z.int().positive()) }, () => {});
+  box.on("refined", { body: z.array(z.record(z.string(), z.int())).refine(() => true) }, () => {});
+  box.on("url", { body: z.url() }, () => {});
+  box.on("any", { body: z.unknown(), reply: z.unknown() }, (_, m) => m);
+  const w = await start(t, box);
+  await assert.rejects(w.sendJson(box, "a", "record", '{"__proto__": -5}'), /not valid at the key __proto__/);
+  await assert.rejects(w.sendJson(box, "a", "refined", '[{"__proto__": 5}]'), /its refinement would not see/);
+  await assert.rejects(w.sendJson(box, "a", "url", '" http://a/ "'), /white space/);
+  assert.deepEqual(await w.sendJson(box, "a", "any", '{"__proto__": -5}'), JSON.parse('{"__proto__": -5}'));
+});
+
+test("a turn that puts work off fails, since that would never be done", async (t) => {
+  const ways: ((work: () => void) => unknown)[] = [
+    async (work) => {
+      await null;
+      work();
+    },
+    setTimeout,
+    setImmediate,
+    queueMicrotask,
+  ];
+  const box = kh.actor("box", z.object({ n: z.int().default(0) }));
+  const add = box.on("add", { body: z.int() }, (t, way) => void ways[way]!(() => t.state.n++));
+  const log = box.on("log", { body: Nothing }, () => console.error("a handler may log"));
+  const w = await start(t, box);
+  for (const way of ways.keys()) await assert.rejects(w.send(add, "a", way), /made a promise or a timer/);
+  await w.send(log, "a", {});
 });
 
 test("a field is dropped only if it is declared so", async (t) => {
