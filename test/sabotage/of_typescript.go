@@ -85,4 +85,12 @@ var _ = guard([]safeguard{
 		pkg:  "test/pairs", test: "TestNoReleaseInTypeScriptLosesOrMisreadsAValue",
 		unseen: noTypeScript,
 	},
+	{
+		name: "a worker in TypeScript waits for a full pipe",
+		file: typeScript + "serve.ts",
+		find: `printAtOnce();`,
+		put:  `if (!BROKEN) printAtOnce();`,
+		pkg:  "test/workers", test: "TestAWorkerThatFillsAPipeLosesNoOutput",
+		unseen: noTypeScript,
+	},
 })

@@ -3,6 +3,8 @@ package workers_test
 import (
 	"fmt"
 	"os"
+	"path/filepath"
+	"regexp"
 	"testing"
 	"time"
 
@@ -33,15 +35,19 @@ func TestATypeScriptWorkersTroubleCostsNoNodeAndNoAnswer(t *testing.T) {
 func TestAProviderInALoopDoesNotOutliveItsNode(t *testing.T) {
 	m := startMixed(t, typeScript, 1)
 	m.await("/v1/actors/box/b/trouble", "1", `{"how": "spin"}`, `"position":1`)
-	var pid []byte
-	for end := time.Now().Add(time.Minute); len(pid) == 0; time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(end) {
-			t.Fatal("the provider has not been called")
-		}
-		pid, _ = os.ReadFile(m.flaw + ".spinning") // once it is there
-	}
+	pid := m.awaitFile(m.flaw+".spinning", `\d+`)
 	m.Nodes[0].Kill()
-	awaitEnd(t, string(pid))
+	awaitEnd(t, pid)
+}
+
+func TestAWorkerThatFillsAPipeLosesNoOutput(t *testing.T) {
+	m := startMixed(t, func(t *testing.T) language {
+		l := typeScript(t)
+		l.boxes += " | cat"
+		return l
+	}, 1)
+	m.await("/v1/actors/box/b/trouble", "1", `{"how": "shout"}`, `"position":1`)
+	m.awaitFile(filepath.Join(m.dir, "n1.log"), "that is all")
 }
 
 func TestATypeScriptProgramThatCannotBeServedSaysWhyAtItsStart(t *testing.T) {
@@ -53,4 +59,16 @@ func TestATypeScriptProgramThatCannotBeServedSaysWhyAtItsStart(t *testing.T) {
 		{"stub", l.boxes, `account's "charge": it has the field "CENTS", and its receiver has not`},
 		{"no pack", l.boxes, `the Go stub of "pack": the actor type "box" has no message "pack"`},
 	})
+}
+
+// awaitFile returns the first match in a file, once it has one.
+func (m mixed) awaitFile(path, pattern string) string {
+	for end := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Millisecond) {
+		text, _ := os.ReadFile(path) // it may not be there yet
+		if found := regexp.MustCompile(pattern).Find(text); found != nil {
+			return string(found)
+		} else if time.Now().After(end) {
+			m.t.Fatalf("nothing in %s is like %s", path, pattern)
+		}
+	}
 }

@@ -5,6 +5,7 @@ import { Socket } from "node:net";
 
 import { hello } from "./manifest.js";
 import { stubs } from "./messages.js";
+import { printAtOnce } from "./output.js";
 import { Closed, type Frame, HEAD, Pipes } from "./pipes.js";
 import { type Part, Program } from "./program.js";
 import { watch } from "./watchdog.js";
@@ -26,6 +27,7 @@ export function serve(...parts: Part[]): void {
   }
   delete process.env._KEELHAUL_WORKER;
   for (const signal of ["SIGINT", "SIGTERM"]) process.on(signal, () => {}); // a stopping node needs its workers
+  printAtOnce();
   const pipes = new Pipes(FROM_NODE, TO_NODE);
   orExit(() => {
     pipes.send("H", greeting);

@@ -77,6 +77,7 @@ box.on("trouble", { body: Trouble, reply: z.int() }, (t, { how }) => {
   }
   if (how === "leak") leaked.push(Buffer.alloc(128 << 20, 1));
   if (how === "raise") throw new RangeError(`no ${how}\n    at no raise`);
+  if (how === "shout") console.log(`${"a".repeat(4 << 20)}\nthat is all`);
   if (how === "spin") t.call(spinning, {}, { then: heard({}) });
   return process.pid;
 });
