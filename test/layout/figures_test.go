@@ -5,12 +5,12 @@ import (
 	"bytes"
 	"go/ast"
 	"go/parser"
+	"go/scanner"
 	"go/token"
 	"io/fs"
 	"os"
 	"os/exec"
 	"path"
-	"slices"
 	"strings"
 	"testing"
 
@@ -30,34 +30,13 @@ func TestFiguresStayWithinTheirLimits(t *testing.T) {
 		{"files named bug_* that are of no open bug", c.fixedBugFiles, 0},
 		{"Go files at the root", c.rootFiles, 6},
 		{"packages of test/ in the operator's command", testPackagesIn(t, "./cmd/keelhaul"), 0},
-		{"lines of Go that are not generated, tests, migrations or features", c.lines, 141_000},
+		{"lines of Go code, without comments, tests and what is generated", c.lines, 143_000},
 	} {
 		t.Logf("%s: %d", figure.name, figure.got)
 		if figure.got > figure.limit {
 			t.Errorf("%s: %d, and the limit is %d", figure.name, figure.got, figure.limit)
 		}
 	}
-}
-
-// features are the folders and files of what has been added since the limit of lines was set. It leaves them out.
-var features = []string{
-	"actor/worker", "actortest/worker", "cmd/keelhaul-node/", "internal/base/app/step.go", "internal/host/ahead.go",
-	"internal/node/commands/dev_script.go", "internal/node/commands/workers.go", "internal/values/outline.go", "internal/worker/", "tools/release/wheel.go",
-	"internal/host/callrate/", "internal/host/service_holds.go", "internal/base/api/service_holds.go",
-	"internal/cluster/directory/service_holds.go", "internal/gateway/service_holds.go", "internal/node/services.go",
-	"cmd/keelhaul/calls_hold.go", "cmd/keelhaul/top.go", "internal/ops/outcomes/", "internal/ops/vitals/handlers.go",
-	"internal/base/api/handlers.go", "internal/host/outcomes.go", "internal/base/api/turns.go", "internal/journal/redo.go",
-	"internal/host/redo.go", "internal/gateway/router/redo.go", "internal/gateway/redo.go", "cmd/keelhaul/redo.go",
-	"cmd/keelhaul/turns.go", "internal/values/carry.go", "internal/values/gate/rollback.go",
-	"internal/journal/spells.go", "internal/cluster/directory/retention.go", "internal/base/api/usage.go",
-	"internal/journal/usage.go", "internal/host/usage.go", "internal/gateway/router/usage.go", "internal/gateway/usage.go",
-	"cmd/keelhaul/usage.go",
-	"internal/archive/", "internal/base/api/archive.go", "internal/cluster/directory/archive.go",
-	"internal/gateway/archive.go", "internal/journal/archive.go", "internal/node/archive.go",
-	"internal/ops/backup/extract.go", "internal/ops/vitals/archive.go", "internal/replication/archive.go",
-	"cmd/keelhaul/archive.go", "cmd/keelhaul/archive_cut.go",
-	"cmd/keelhaul/standby.go", "internal/base/api/standby.go", "internal/cluster/directory/standby.go",
-	"internal/journal/standby.go", "internal/ops/backup/standby.go", "test/sabotage/of_standby.go",
 }
 
 // census is what one pass over the Go files has counted.
@@ -79,12 +58,21 @@ func takeCensus(t *testing.T) census {
 			return
 		}
 		c.countMethods(file, source)
-		within := func(prefix string) bool { return strings.HasPrefix(file, prefix) }
-		if !within("internal/migrate/") && !slices.ContainsFunc(features, within) {
-			c.lines += bytes.Count(source, []byte("\n"))
-		}
+		c.lines += linesOfCode(source)
 	})
 	return c
+}
+
+// linesOfCode counts the lines on which a token begins, so that a comment costs nothing.
+func linesOfCode(source []byte) int {
+	file := token.NewFileSet().AddFile("", -1, len(source))
+	var tokens scanner.Scanner
+	tokens.Init(file, source, nil, 0)
+	lines := map[int]bool{}
+	for at, kind, _ := tokens.Scan(); kind != token.EOF; at, kind, _ = tokens.Scan() {
+		lines[file.Line(at)] = true
+	}
+	return len(lines)
 }
 
 func isOfOpenBug(source []byte) bool {
