@@ -10,7 +10,7 @@ const (
 	Baseline = 12
 
 	// Version is the newest cluster version that this program speaks.
-	Version = 13
+	Version = 14
 )
 
 // mayWrite reports whether every member understands what a version has brought.

@@ -25,7 +25,10 @@ type Release struct {
 }
 
 // All has every release, oldest first.
-var All = []Release{{"d9d029f", 1, 2}, {"4401034", 2, 2}, {"379c13b", 3, 6}, {"3d76f26", 3, 10}, {"79a1140c", 5, 11}, {"5002eb52", 5, 12}}
+var All = []Release{
+	{"d9d029f", 1, 2}, {"4401034", 2, 2}, {"379c13b", 3, 6}, {"3d76f26", 3, 10}, {"79a1140c", 5, 11}, {"5002eb52", 5, 12},
+	{"0c2b6e74", 5, 13},
+}
 
 // Source returns the folder of the release's files, which must not be changed.
 func (r Release) Source(t testing.TB) string {
