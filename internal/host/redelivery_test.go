@@ -48,9 +48,13 @@ const (
 )
 
 func (w *world) beginDue(message, id, body string) <-chan answer {
+	return w.beginDueOf("acme", message, id, body)
+}
+
+func (w *world) beginDueOf(key, message, id, body string) <-chan answer {
 	w.requests++
 	answered := make(chan answer, 1)
-	s := &api.Send{Type: "dues", Key: "acme", Message: message, ID: id, Body: []byte(body)}
+	s := &api.Send{Type: "dues", Key: key, Message: message, ID: id, Body: []byte(body)}
 	w.host.Load().Send(s, w.requests, time.Now().Add(5*time.Second), func(ack api.Ack, err error) { answered <- answer{ack, err} })
 	return answered
 }

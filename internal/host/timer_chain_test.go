@@ -2,6 +2,7 @@ package host_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -17,7 +18,10 @@ func TestChainThatBeginsInThePastHoldsUpNoLaterTimer(t *testing.T) {
 	})
 }
 
-type voyage struct{ Seen []time.Time }
+type voyage struct {
+	Seen  []time.Time
+	Cargo string
+}
 
 // sail sets the first steps of some chains, and an end that is due after their last.
 type sail struct{ Chains, Others int }
@@ -25,7 +29,7 @@ type sail struct{ Chains, Others int }
 func (m sail) Apply(t *actor.Turn[voyage]) error {
 	for i := range m.Chains {
 		name := fmt.Sprint("chain", i)
-		t.SetTimer(name, 2*time.Second+time.Duration(i)*time.Millisecond, leg{name, 4, time.Duration(50+i*i/2) * time.Millisecond})
+		t.SetTimer(name, 2*time.Second+time.Duration(i)*time.Millisecond, leg{Chain: name, More: 4, Gap: time.Duration(50+i*i/2) * time.Millisecond})
 	}
 	for i := range m.Others {
 		t.SetTimer(fmt.Sprint("other", i), time.Hour, leg{})
@@ -38,6 +42,7 @@ type leg struct {
 	Chain string
 	More  int
 	Gap   time.Duration
+	Cargo string
 }
 
 func (m leg) Apply(t *actor.Turn[voyage]) error {
@@ -45,8 +50,11 @@ func (m leg) Apply(t *actor.Turn[voyage]) error {
 		return fmt.Errorf("due at %v, and one of %v has fired", t.Due(), t.State.Seen[n-1])
 	}
 	t.State.Seen = append(t.State.Seen, t.Due())
+	if m.Cargo != "" {
+		time.Sleep(time.Millisecond) // so that others want its room meanwhile
+	}
 	if m.More > 0 {
-		t.SetTimerAt(m.Chain, t.Due().Add(m.Gap), leg{m.Chain, m.More - 1, m.Gap})
+		t.SetTimerAt(m.Chain, t.Due().Add(m.Gap), leg{m.Chain, m.More - 1, m.Gap, m.Cargo})
 	}
 	return nil
 }
@@ -85,4 +93,52 @@ func sailThroughOutage(t *testing.T, m sail, moves bool) {
 		time.Sleep(10 * time.Second)
 		w.Must((<-w.beginDue("count", "2", fmt.Sprintf(`{"Want":%d}`, 5*m.Chains+1))).err)
 	})
+}
+
+// twoChains sets two chains whose steps tie, the shorter first by name, and an end after both.
+type twoChains struct{}
+
+func (twoChains) Apply(t *actor.Turn[voyage]) error {
+	t.SetTimer("accrue", 2*time.Second, leg{Chain: "accrue", More: 12, Gap: 100 * time.Millisecond})
+	t.SetTimer("bill", 2*time.Second, leg{Chain: "bill", More: 3, Gap: 400 * time.Millisecond})
+	t.SetTimer("end", 10*time.Second, leg{})
+	return nil
+}
+
+// heavyChain sets a chain whose steps take much of a small workspace, and an end after it.
+type heavyChain struct{}
+
+func (heavyChain) Apply(t *actor.Turn[voyage]) error {
+	t.State.Cargo = strings.Repeat("x", 100<<10)
+	t.SetTimer("chain", 5*time.Second, leg{Chain: "chain", More: 4, Gap: time.Second / 2, Cargo: t.State.Cargo})
+	t.SetTimer("end", 10*time.Second, leg{})
+	return nil
+}
+
+func TestTimersKeepTheirOrderThroughTiesAndWaitsForMemory(t *testing.T) {
+	for _, c := range []struct {
+		message        string
+		actors, timers int
+		workspace      int64
+	}{{"ties", 1, 13 + 4 + 1, 0}, {"heavy", 60, 5 + 1, 2 << 20}} {
+		t.Run(c.message, func(t *testing.T) {
+			inWorld(t, func(t *testing.T, w *world) {
+				w.moreTypes = []actor.Definition{actor.Define("dues",
+					actor.On[twoChains]("ties"), actor.On[heavyChain]("heavy"), actor.On[leg]("leg"), actor.On[count]("count"))}
+				w.workspace = c.workspace
+				w.moveTo(w.Nodes[1])
+				tellAll := func(message, body string) {
+					for key := range c.actors {
+						w.Must((<-w.beginDueOf(fmt.Sprint(key), message, message, body)).err)
+					}
+				}
+				tellAll(c.message, "{}")
+				w.room.Store(int32(ident.RoomGone))
+				time.Sleep(20 * time.Second)
+				w.room.Store(int32(ident.RoomAmple))
+				time.Sleep(15 * time.Second)
+				tellAll("count", fmt.Sprintf(`{"Want":%d}`, c.timers))
+			})
+		})
+	}
 }

@@ -48,7 +48,7 @@ var _ = guard([]safeguard{
 	{
 		name: "a step of a chain overtakes the timers that were let go first",
 		file: "internal/host/timer_order.go",
-		find: "order.Overtaken(dueMs)", put: "!BROKEN && order.Overtaken(dueMs)",
+		find: "len(earlier) == 0", put: "len(earlier) == 0 || BROKEN && line.owner != j",
 		test:   "TestChainsKeepTheirOrderAfterAnOutage",
 		unseen: "the checker does not follow chains of timers",
 	},
