@@ -32,7 +32,7 @@ func (e *earlyAcks) note(place int, r *api.Result, missing int) {
 	if e.due == nil || missing == 0 {
 		return
 	}
-	if r.Err == nil && !r.Ack.Duplicate && len(r.Ack.Reply) <= api.MaxEarlyReply {
+	if r.Err == nil && api.FitsEarly(r.Ack) {
 		e.ready = append(e.ready, place)
 		if len(e.ready) == 1 {
 			e.due.Reset(earlyAtLast)

@@ -99,7 +99,12 @@ func DecodeChains(frame []byte) ([]*Send, *Error) {
 	})
 }
 
-// AppendEarly adds to a part of an answer of [EarlyType].
+// FitsEarly reports whether a part of an answer of [EarlyType] can carry all that an acknowledgement says.
+func FitsEarly(ack Ack) bool {
+	return !ack.Duplicate && !ack.Erased && ack.TakenIn == 0 && len(ack.Reply) <= MaxEarlyReply
+}
+
+// AppendEarly adds to such a part an acknowledgement that [FitsEarly].
 func AppendEarly(field []byte, place int, ack Ack) []byte {
 	for _, n := range [...]uint64{uint64(place), uint64(ack.Position), uint64(ack.Token)} {
 		field = binary.AppendUvarint(field, n)

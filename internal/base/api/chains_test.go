@@ -88,3 +88,24 @@ func FuzzReadEarly(f *testing.F) {
 		}
 	})
 }
+
+// Each field is set in turn, so that a new one cannot be lost unnoticed.
+func TestAcknowledgementLeavesEarlyOnlyIfItsPartCarriesAllOfIt(t *testing.T) {
+	for field := range reflect.TypeFor[Ack]().Fields() {
+		ack := Ack{Position: 3, Token: 4, Reply: []byte("5")}
+		switch value := reflect.ValueOf(&ack).Elem().FieldByIndex(field.Index); {
+		case value.CanUint():
+			value.SetUint(6)
+		case value.Kind() == reflect.Bool:
+			value.SetBool(true)
+		default:
+			value.SetBytes([]byte("[6]"))
+		}
+		answer := append(appendField(nil, AppendEarly(nil, 0, ack)), EndEarly(nil)...)
+		var got Ack
+		_, err := ReadEarly(bufio.NewReader(bytes.NewReader(answer)), 1, func(part []EarlyAck) { got = part[0].Ack })
+		if err != nil || FitsEarly(ack) != reflect.DeepEqual(got, ack) {
+			t.Errorf("with %s set, FitsEarly is %v, and %+v arrives as %+v, %v", field.Name, FitsEarly(ack), ack, got, err)
+		}
+	}
+}
