@@ -20,6 +20,7 @@ func (a *activation) erase(j *job, now time.Time) error {
 	}
 	t.Output = app.Output{Ends: true, Erases: true}
 	t.Fingerprint, t.Identity, t.Request, t.KeepID = j.fingerprint(), journal.IdentityOf(j.message, app.Identity{}), j.send.Request, true
+	t.Producer = j.send.Producer // or an earlier epoch's late message would bring the actor back
 	if err := a.checkRoom(j, &t.Output, false); err != nil {
 		return err
 	}

@@ -23,7 +23,10 @@ func newSweeper(sh *shard) *sweeper {
 	s := &sweeper{shard: sh}
 	s.oldValues = sh.session.NewSweep(journal.OldValuesJob(s.rewrite), s.step)
 	build, check := sh.session.IndexJobs(sh.index)
-	s.sweeps = []*journal.Sweep{s.oldValues, sh.session.NewSweep(journal.MailRowsJob(), s.step), sh.session.NewSweep(build, s.step), sh.session.NewSweep(check, s.step)}
+	s.sweeps = []*journal.Sweep{s.oldValues}
+	for _, job := range []*journal.SweepJob{journal.MailRowsJob(), build, check, sh.session.EraseAgainJob()} {
+		s.sweeps = append(s.sweeps, sh.session.NewSweep(job, s.step))
+	}
 	return s
 }
 

@@ -88,8 +88,12 @@ func (s *Activator) Activate(a ident.Actor) (*Actor, error) {
 	}, s.checked(err)
 }
 
-// advance has the actor go on from a draft.
+// advance has the actor go on from a draft. Only here may it drop what it has cached of the rows that the draft changes:
+// until now every read, the draft's own too, sees them as they were, and would fill the cache again.
 func (a *Actor) advance(d *Draft) {
+	if d.erases {
+		a.erased = nil
+	}
 	if a.timerless && slices.ContainsFunc(d.turn.Writes, isOfAgenda) {
 		a.TimerOrder()
 	}

@@ -50,9 +50,14 @@ func (d *Draft) erase(t *Turn) error {
 	default:
 		return nil
 	}
-	d.put(kindErasure, "", &pb.Erasure{Position: upTo})
-	d.erases, d.actor.erased = true, nil
+	d.redactUpTo(upTo)
 	return err
+}
+
+// redactUpTo has readers redact the actor's turns up to a position, and asks for the second stage.
+func (d *Draft) redactUpTo(position uint64) {
+	d.put(kindErasure, "", &pb.Erasure{Position: position})
+	d.erases = true
 }
 
 // history is the turn's row in the history.

@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/base/limits"
@@ -171,6 +173,82 @@ func TestErasureIsInEveryAnswerAtOnceAndSparesLaterTurns(t *testing.T) {
 		if r, err := w.activate(s, box).Receipt("later"); err != nil || string(r.Reply) != "new" || len(past) != 1 || string(past[0].Body) != "new" {
 			t.Errorf("the turn after the erasure is %v, with the receipt %v, %v", past, r, err)
 		}
+	})
+}
+
+// The epoch is read as the erasing turn is prepared, and so from the rows as they were before it.
+func TestErasureByAProducerIsNotUndoneByTheEndOfACall(t *testing.T) {
+	inWorld(t, 1, func(t *testing.T, w world) {
+		s, _ := w.feedingHost(w.Nodes[0], sevenEras)
+		w.confide(s)
+		a, turn := w.activate(s, box), erasing()
+		turn.Producer = api.Producer{Stream: 7, Epoch: 1}
+		w.Must(<-w.begin(a, turn))
+		if r, err := a.Receipt("1"); r == nil || r.Reply != nil {
+			t.Errorf("the activation that erased it has the receipt %v, %v", r, err)
+		}
+		w.Must(<-w.begin(a, &journal.Turn{Record: &pb.Record{Message: api.EraseMessage, Outcome: pb.Outcome_SKIPPED}}))
+		w.wantErased(s)
+		go s.Maintain()
+		w.Await("the rows to be redacted", func() bool { return w.secretsInRows(w.Nodes[0]) == nil })
+	})
+}
+
+func TestErasureThatAnEarlierReleaseUndidIsFinished(t *testing.T) {
+	inWorld(t, 1, func(t *testing.T, w world) {
+		n := w.Nodes[0]
+		var version atomic.Uint32
+		version.Store(13)
+		s, err := journal.Fence(t.Context(), journal.Config{
+			Log: w.Prefer(n, rig.Shard), DB: n.Disk.DB, Node: n.IP, Retention: time.Hour, Feeds: []string{box.Type},
+			ClusterVersion: version.Load, Fail: func(err error) { t.Error(err) },
+		})
+		w.Must(err)
+		w.confide(s)
+		a := w.activate(s, box)
+		save := func(change journal.Aside) error {
+			draft, err := a.PrepareAside(change)
+			w.Must(err)
+			saved := make(chan error, 1)
+			draft.Append(func(err error) { saved <- err })
+			return <-saved
+		}
+		w.Must(<-w.begin(a, erasing()))
+		w.Must(<-w.begin(a, &journal.Turn{Record: &pb.Record{Id: "later", Body: []byte("new")}, Output: app.Output{Reply: []byte("new")}}))
+		go s.NewSweep(s.EraseAgainJob(), func(visits []*journal.Visit) error {
+			for _, v := range visits {
+				change, err := v.Plan(a)
+				w.Must(err)
+				w.Must(save(change))
+			}
+			return nil
+		}).Run()
+		time.Sleep(time.Minute) // in which a sweep that began too soon would end
+		w.Must(save(journal.UndoErasure))
+		go s.Maintain()
+		time.Sleep(time.Minute)
+		if w.secretsInRows(n) == nil {
+			t.Fatal("the erasure was not undone")
+		}
+
+		version.Store(14)
+		w.Await("the rows to be redacted", func() bool { return w.secretsInRows(n) == nil })
+		w.wantErased(s)
+		if r, err := a.Receipt("later"); err != nil || string(r.Reply) != "new" {
+			t.Errorf("the turn after the erasure has the receipt %v, %v", r, err)
+		}
+	})
+}
+
+func TestShardThatBeganAtVersion14ErasesNothingAgain(t *testing.T) {
+	inWorld(t, 1, func(t *testing.T, w world) {
+		s, _ := w.host(w.Nodes[0], week)
+		w.Must(<-w.begin(w.activate(s, box), erasing()))
+		go s.NewSweep(s.EraseAgainJob(), func([]*journal.Visit) error {
+			t.Error("the sweep has taken a step")
+			return journal.ErrEnded
+		}).Run()
+		time.Sleep(time.Minute)
 	})
 }
 

@@ -32,3 +32,9 @@ func DeletingItems(value string, keep func(name string) (kept, waits bool)) *Swe
 func (w *Sweep) Reopen(slice ident.Slice) {
 	w.s.enqueue(func(b *batch) int { return w.progress.reopen(b, slice) })
 }
+
+// UndoErasure does to an erasure what a host before cluster version 14 could.
+func UndoErasure(d *Draft) error {
+	d.redactUpTo(0)
+	return nil
+}

@@ -80,7 +80,7 @@ func (m Machine) Apply(tx *replication.Tx, command []byte) (any, error) {
 		endFollowing(v.Meta, e.Fence)
 		beginScans(v.Meta, e.Fence)
 		if e.Fence.KeepsIds && v.Meta.Token == 0 && v.Meta.Restored == nil { // it has no rows, and no earlier version will write any
-			v.Meta.Padding, v.Meta.BornSwept = pb.Padding_NO_ID_PADDED, e.Fence.Sweeps
+			v.Meta.Padding, v.Meta.BornSwept, v.Meta.BornAt = pb.Padding_NO_ID_PADDED, e.Fence.Sweeps, e.Fence.Version
 		}
 		v.Meta.Token = max(v.Meta.Token+1, e.Fence.AtLeast)
 		v.Meta.Headless = 0

@@ -102,7 +102,14 @@ type access struct {
 func Fence(ctx context.Context, c Config) (*Session, error) {
 	desc := c.Log.Descriptor()
 	fence := &pb.Entry{Fence: &pb.Fence{AtLeast: leastToken(desc.Epoch, c.TokenFloor), KeepsIds: true, Sweeps: true, Epoch: &desc.Epoch, Feeds: c.Feeds}}
-	fence.MarksErasures = c.ClusterVersion == nil || c.ClusterVersion() >= markedErasuresVersion
+	version := uint32(Version)
+	if c.ClusterVersion != nil {
+		version = c.ClusterVersion()
+	}
+	fence.MarksErasures = version >= markedErasuresVersion
+	if version >= soundErasuresVersion {
+		fence.Fence.Version = version
+	}
 	result, err := c.Log.Commit(ctx, codec.Encode(fence))
 	if err != nil {
 		return nil, err

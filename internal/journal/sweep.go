@@ -30,6 +30,9 @@ type SweepJob struct {
 	// onDemand says that it has work only in the slices that are opened to it. Any other job mends what
 	// an earlier release has stored, and so has work in every slice, unless the shard began empty.
 	onDemand bool
+	// mendsBefore is the first cluster version whose hosts leave the job no work. Then only a shard that
+	// began empty at that version or later is spared. It is zero for the jobs that are as old as the sweep.
+	mendsBefore uint32
 	// picks says whether a row needs the job. It may not keep the row's bytes.
 	picks func(sweptRow) bool
 	// revise is given some rows of one actor and kind, which picks has just chosen, and which are as
@@ -40,6 +43,11 @@ type SweepJob struct {
 	prepare func() error
 }
 
+// hasWorkEverywhere reports whether the job must go through the slices that have no row of its progress.
+func (j *SweepJob) hasWorkEverywhere(meta *pb.Meta) bool {
+	return !j.onDemand && (!meta.BornSwept || meta.BornAt < j.mendsBefore)
+}
+
 // sweepID names a job's rows of progress. The values are part of the disk format.
 type sweepID byte
 
@@ -48,6 +56,7 @@ const (
 	sweepMailRows
 	sweepIndexes
 	sweepIndexChecks
+	sweepErasures
 )
 
 // sweptRow is one of an actor's rows.
@@ -147,7 +156,7 @@ const (
 
 // Run sweeps until the session ends.
 func (w *Sweep) Run() {
-	if w.job.prepare != nil && w.job.prepare() != nil || w.progress.load(w.job.onDemand) != nil {
+	if w.job.prepare != nil && w.job.prepare() != nil || w.progress.load(w.job.hasWorkEverywhere(w.s.meta.Load())) != nil {
 		return
 	}
 	for wait := firstResweep; ; wait = min(2*wait, lastResweep) {

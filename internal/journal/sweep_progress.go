@@ -116,9 +116,9 @@ func (p *sweepProgress) each(r ident.Range, visit func(ident.Slice, *pb.Swept) b
 	})
 }
 
-func (p *sweepProgress) load(onDemand bool) error {
+func (p *sweepProgress) load(everywhere bool) error {
 	open, all := map[ident.Slice]openSlice{}, p.s.desc.Range
-	if !onDemand && !p.s.meta.Load().BornSwept {
+	if everywhere {
 		for slice := all.Start; slice < all.End; slice++ {
 			open[slice] = openSlice{}
 		}

@@ -19,31 +19,34 @@ import (
 
 func TestErasedDataIsInNoAnswer(t *testing.T) {
 	for name, erase := range map[string]func(*registry){
-		"by the route": func(r *registry) { r.erase("") },
+		"by the route": func(r *registry) { r.erase("gdpr") },
 		"by a handler": func(r *registry) { r.tell("last", tell{Confide: true, Call: true, Erase: true, Note: secret("body")}) },
 		"by a client":  func(r *registry) { r.Must(client.Erase(r.t.Context(), r.Client, "", actor.Key[person]("ann"))) },
 	} {
-		t.Run(name, func(t *testing.T) {
-			inRegistry(t, func(r *registry) {
-				r.confide()
-				if found := r.secretsInAnswers(); len(found) < 8 {
-					r.t.Fatalf("before the erasure, the answers show only %q", found)
-				}
-				erase(r)
-				if found := r.secretsInAnswers(); !slices.Equal(found, []string{"request"}) { // of the pending call
-					r.t.Errorf("the answers show %q", found)
-				}
-				r.closed.Store(false)
-				time.Sleep(3 * time.Minute)
-				if found := r.secretsInAnswers(); len(found) > 0 {
-					r.t.Errorf("once the calls have ended, the answers show %q", found)
-				}
-				history := r.want(http.StatusOK, http.MethodGet, ann+"/history", "", nil)
-				if calls := r.Nodes[0].Calls().Calls; len(calls) > 0 || strings.Count(history, `"behind"`) != 1 {
-					r.t.Errorf("the calls must end, and the mail behind the parked piece arrive: %v, %s", calls, history)
-				}
+		for _, header := range []http.Header{nil, {api.HeaderProducer: {"7-1"}}} {
+			t.Run(strings.TrimSpace(name+" "+header.Get(api.HeaderProducer)), func(t *testing.T) {
+				inRegistry(t, func(r *registry) {
+					r.header = header
+					r.confide()
+					if found := r.secretsInAnswers(); len(found) < 8 {
+						r.t.Fatalf("before the erasure, the answers show only %q", found)
+					}
+					erase(r)
+					if found := r.secretsInAnswers(); !slices.Equal(found, []string{"request"}) { // of the pending call
+						r.t.Errorf("the answers show %q", found)
+					}
+					r.closed.Store(false)
+					time.Sleep(3 * time.Minute)
+					if found := r.secretsInAnswers(); len(found) > 0 {
+						r.t.Errorf("once the calls have ended, the answers show %q", found)
+					}
+					history := r.want(http.StatusOK, http.MethodGet, ann+"/history", "", nil)
+					if calls := r.Nodes[0].Calls().Calls; len(calls) > 0 || strings.Count(history, `"behind"`) != 1 {
+						r.t.Errorf("the calls must end, and the mail behind the parked piece arrive: %v, %s", calls, history)
+					}
+				})
 			})
-		})
+		}
 	}
 }
 
@@ -58,7 +61,7 @@ func TestErasedDataLeavesEveryFile(t *testing.T) {
 				r.t.Fatalf("before the erasure, the search finds only %v", found)
 			}
 		}
-		r.erase("")
+		r.erase("gdpr")
 		r.Nodes[1].PowerOff()
 		r.Nodes[1].Start()
 		time.Sleep(2 * time.Minute) // the first purge after a start, which the pending call outlasts
@@ -103,8 +106,19 @@ func TestRepeatedErasureSparesLaterTurns(t *testing.T) {
 		r.want(http.StatusConflict, http.MethodDelete, ann, "2", nil)
 		r.want(http.StatusConflict, http.MethodPost, ann+"/tell", "gdpr", tell{})
 		r.wantState(3, person{Name: "Anne"})
-		r.erase("")
+		r.erase("another")
 		r.wantState(4, person{})
+	})
+}
+
+func TestErasureFencesItsProducersEarlierEpochs(t *testing.T) {
+	inRegistry(t, func(r *registry) {
+		r.header = http.Header{api.HeaderProducer: {"7-2"}}
+		r.erase("gdpr")
+		r.header.Set(api.HeaderProducer, "7-1")
+		r.want(http.StatusConflict, http.MethodPost, ann+"/tell", "late", tell{Name: "Ann"})
+		r.want(http.StatusConflict, http.MethodDelete, ann, "late", nil)
+		r.wantState(1, person{})
 	})
 }
 
@@ -112,7 +126,7 @@ func TestPendingCallIsMadeAndItsSequelSkipped(t *testing.T) {
 	inRegistry(t, func(r *registry) {
 		r.closed.Store(true)
 		r.tell("1", tell{Call: true})
-		r.erase("")
+		r.erase("gdpr")
 		r.tell("2", tell{Name: "Anne"})
 		r.closed.Store(false)
 		time.Sleep(time.Minute)
@@ -153,10 +167,11 @@ func TestBadErasuresEraseNothing(t *testing.T) {
 	inRegistry(t, func(r *registry) {
 		r.tell("1", tell{Name: "Ann"})
 		r.want(http.StatusUnprocessableEntity, http.MethodPost, ann+"/tell", "2", tell{Erase: true, Refuse: true})
-		r.want(http.StatusBadRequest, http.MethodDelete, ann+"?e", "", nil)
+		r.want(http.StatusBadRequest, http.MethodDelete, ann, "", nil) // whose retry would erase later turns
+		r.want(http.StatusBadRequest, http.MethodDelete, ann+"?e", "gdpr", nil)
 		r.want(http.StatusBadRequest, http.MethodDelete, ann, strings.Repeat("x", 200), nil)
 		r.want(http.StatusBadRequest, http.MethodPost, ann+"/$erase", "3", tell{Name: "only the name"})
-		r.want(http.StatusNotFound, http.MethodDelete, "/v1/actors/parson/ann", "", nil)
+		r.want(http.StatusNotFound, http.MethodDelete, "/v1/actors/parson/ann", "gdpr", nil)
 		for _, path := range []string{"/v1/actors/person", ann + "/", ann + "/history", ann + "/collections/notes"} {
 			r.want(http.StatusMethodNotAllowed, http.MethodDelete, path, "", nil)
 		}
@@ -219,7 +234,7 @@ func TestFailureThatCameTooLateIsNotToldAfterAnErasure(t *testing.T) {
 
 func TestErasureEndsAParkedSequel(t *testing.T) {
 	for name, erase := range map[string]func(*registry){
-		"by the route": func(r *registry) { r.erase("") },
+		"by the route": func(r *registry) { r.erase("gdpr") },
 		"by a handler": func(r *registry) { r.tell("last", tell{Erase: true}) },
 		"by the sequel itself": func(r *registry) {
 			r.want(http.StatusOK, http.MethodPost, "/v1/parked/retry", "", map[string]string{"actor": "person/ann", "id": get[api.StuckList](r, "/v1/parked").Messages[0].ID})

@@ -4,6 +4,20 @@ const plainDossiers = "the actors that it erases have no mail, timers or calls"
 
 var _ = guard([]safeguard{
 	{
+		name: "an activation forgets its last erasure once the next is staged",
+		file: "internal/journal/actor.go",
+		find: `if d.erases {`, put: `if d.erases && !BROKEN {`,
+		test:   "TestErasureByAProducerIsNotUndoneByTheEndOfACall",
+		unseen: plainDossiers,
+	},
+	{
+		name: "an erasure that an earlier release undid is finished",
+		file: "internal/journal/sweep.go",
+		find: `meta.BornAt < j.mendsBefore`, put: `meta.BornAt < j.mendsBefore && !BROKEN`,
+		test:   "TestErasureThatAnEarlierReleaseUndidIsFinished",
+		unseen: oneExecutable,
+	},
+	{
 		name: "erasure drops parked mail",
 		file: "internal/journal",
 		find: `!found || err != nil || p.Record.GetErased()`, put: `BROKEN || !found || err != nil || p.Record.GetErased()`,

@@ -1185,6 +1185,7 @@ type Fence struct {
 	KeepsIds      bool                   `protobuf:"varint,2,opt,name=keeps_ids,json=keepsIds,proto3" json:"keeps_ids,omitempty"` // sets that of Meta
 	Epoch         *uint32                `protobuf:"varint,105,opt,name=epoch,proto3,oneof" json:"epoch,omitempty"`               // of the shard; it gives Meta its first Scan
 	Sweeps        bool                   `protobuf:"varint,65,opt,name=sweeps,proto3" json:"sweeps,omitempty"`                    // sets Meta.born_swept, if the shard has never had a host or a row
+	Version       uint32                 `protobuf:"varint,615,opt,name=version,proto3" json:"version,omitempty"`                 // of the cluster, from 14 on; likewise sets Meta.born_at
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1252,6 +1253,13 @@ func (x *Fence) GetSweeps() bool {
 		return x.Sweeps
 	}
 	return false
+}
+
+func (x *Fence) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
 }
 
 type Turn struct {
@@ -1608,6 +1616,7 @@ type Meta struct {
 	Padding   Padding `protobuf:"varint,9,opt,name=padding,proto3,enum=keelhaul.journal.Padding" json:"padding,omitempty"`
 	Scan      *Scan   `protobuf:"bytes,105,opt,name=scan,proto3" json:"scan,omitempty"`
 	BornSwept bool    `protobuf:"varint,65,opt,name=born_swept,json=bornSwept,proto3" json:"born_swept,omitempty"` // it began empty at cluster version 11 or later, so a slice with no Swept row needs no sweep
+	BornAt    uint32  `protobuf:"varint,615,opt,name=born_at,json=bornAt,proto3" json:"born_at,omitempty"`         // the cluster version at which it began empty, if that was 14 or later
 	Headless  uint64  `protobuf:"varint,10,opt,name=headless,proto3" json:"headless,omitempty"`                    // how many entries since the fence have had a headless aside
 	// Digests of the kinds of message that have left an id that expires, and one more than
 	// the age of the last entry that did not note those, or 0 if none has yet. See waivers.go.
@@ -1741,6 +1750,13 @@ func (x *Meta) GetBornSwept() bool {
 		return x.BornSwept
 	}
 	return false
+}
+
+func (x *Meta) GetBornAt() uint32 {
+	if x != nil {
+		return x.BornAt
+	}
+	return 0
 }
 
 func (x *Meta) GetHeadless() uint64 {
@@ -4887,13 +4903,14 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\boutlasts\x18\xb0\x01 \x01(\bR\boutlasts\"/\n" +
 	"\aTypeEra\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x10\n" +
-	"\x03era\x18\x02 \x01(\rR\x03era\"\x92\x01\n" +
+	"\x03era\x18\x02 \x01(\rR\x03era\"\xad\x01\n" +
 	"\x05Fence\x12\x14\n" +
 	"\x05feeds\x18s \x03(\tR\x05feeds\x12\x19\n" +
 	"\bat_least\x18\x01 \x01(\x04R\aatLeast\x12\x1b\n" +
 	"\tkeeps_ids\x18\x02 \x01(\bR\bkeepsIds\x12\x19\n" +
 	"\x05epoch\x18i \x01(\rH\x00R\x05epoch\x88\x01\x01\x12\x16\n" +
-	"\x06sweeps\x18A \x01(\bR\x06sweepsB\b\n" +
+	"\x06sweeps\x18A \x01(\bR\x06sweeps\x12\x19\n" +
+	"\aversion\x18\xe7\x04 \x01(\rR\aversionB\b\n" +
 	"\x06_epoch\"\xcf\x03\n" +
 	"\x04Turn\x12\x14\n" +
 	"\x05actor\x18\x01 \x01(\tR\x05actor\x12\x1a\n" +
@@ -4931,7 +4948,7 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x14\n" +
 	"\x05first\x18\x03 \x01(\x04R\x05first\x12\x14\n" +
 	"\x05count\x18\x04 \x01(\rR\x05count\x12\x14\n" +
-	"\x05topic\x18\x05 \x01(\aR\x05topic\"\xfb\x05\n" +
+	"\x05topic\x18\x05 \x01(\aR\x05topic\"\x95\x06\n" +
 	"\x04Meta\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x04R\x05token\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x04R\x05ageMs\x12!\n" +
@@ -4947,7 +4964,8 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\apadding\x18\t \x01(\x0e2\x19.keelhaul.journal.PaddingR\apadding\x12*\n" +
 	"\x04scan\x18i \x01(\v2\x16.keelhaul.journal.ScanR\x04scan\x12\x1d\n" +
 	"\n" +
-	"born_swept\x18A \x01(\bR\tbornSwept\x12\x1a\n" +
+	"born_swept\x18A \x01(\bR\tbornSwept\x12\x18\n" +
+	"\aborn_at\x18\xe7\x04 \x01(\rR\x06bornAt\x12\x1a\n" +
 	"\bheadless\x18\n" +
 	" \x01(\x04R\bheadless\x12\x18\n" +
 	"\awaivers\x18\v \x03(\x06R\awaivers\x12&\n" +

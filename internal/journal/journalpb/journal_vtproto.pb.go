@@ -778,6 +778,13 @@ func (m *Fence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Version != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Version))
+		i--
+		dAtA[i] = 0x26
+		i--
+		dAtA[i] = 0xb8
+	}
 	if len(m.Feeds) > 0 {
 		for iNdEx := len(m.Feeds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Feeds[iNdEx])
@@ -1165,6 +1172,13 @@ func (m *Meta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BornAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BornAt))
+		i--
+		dAtA[i] = 0x26
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.Following != nil {
 		size, err := m.Following.MarshalToSizedBufferVT(dAtA[:i])
@@ -4401,6 +4415,9 @@ func (m *Fence) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Version != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Version))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4613,6 +4630,9 @@ func (m *Meta) SizeVT() (n int) {
 	if m.Following != nil {
 		l = m.Following.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.BornAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BornAt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7830,6 +7850,25 @@ func (m *Fence) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Feeds = append(m.Feeds, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 615:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)
+			}
+			m.Version = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Version |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9262,6 +9301,25 @@ func (m *Meta) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 615:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BornAt", wireType)
+			}
+			m.BornAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BornAt |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
