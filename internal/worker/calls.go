@@ -42,7 +42,7 @@ func (c *caller) call(ctx context.Context, request []byte) ([]byte, error) {
 	result := make(chan []byte, 1)
 	p, number, err := c.enter(ctx, result)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %v", app.ErrNotSent, err)
+		return nil, fmt.Errorf("%w: %v", app.ErrNoWorker, err)
 	}
 	defer c.leave(p, number)
 

@@ -14,23 +14,16 @@ type Direct struct{ *Conn }
 
 // Run implements [Runner].
 func (d Direct) Run(r Request) ([][]byte, error) {
-	err := d.Send(KindSteps, r.Lines)
-	for err == nil {
-		var kind Kind
-		var content []byte
-		kind, content, err = d.Receive()
-		_, query, numbered := cutNumber(content)
-		switch answers, _ := cutLines(content, len(r.Actors)); {
-		case err != nil:
-		case kind == KindSteps && len(answers) > 0:
-			return answers, nil
-		case kind == KindRead && numbered && r.Read != nil:
-			err = d.Send(KindRead, r.Read(query))
-		default:
-			err = errGarbled
+	answers, err := d.takeSteps([][]byte{r.Lines}, func(step int, query []byte) []byte {
+		if step != 1 || r.Read == nil {
+			return nil
 		}
+		return r.Read(query)
+	})
+	if err != nil {
+		return nil, fmt.Errorf("%w: %v", app.ErrNoWorker, err)
 	}
-	return nil, fmt.Errorf("%w: %v", app.ErrNoWorker, err)
+	return answers[:min(len(answers), len(r.Actors))], nil
 }
 
 // Apart implements [Runner].

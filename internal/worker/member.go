@@ -136,23 +136,10 @@ func (p *Pool) enlist(c *child) {
 
 // trip sends a frame, and deals out its answers. It reports false if the worker must end.
 func (p *Pool) trip(m *member, lines [][]byte) bool {
-	err := m.conn.Send(KindSteps, lines...)
-	for err == nil {
-		var kind Kind
-		var content []byte
-		kind, content, err = m.conn.Receive()
-		step, query, numbered := cutNumber(content)
-		switch {
-		case err != nil:
-		case kind == KindSteps && slices.Contains(content, '\n'):
-			return p.deal(m, content)
-		case kind == KindRead && numbered:
-			err = m.conn.Send(KindRead, p.read(m, int(step), query))
-		default:
-			err = errGarbled
-		}
-	}
-	if err == errGarbled {
+	answers, err := m.conn.takeSteps(lines, func(step int, query []byte) []byte { return p.read(m, step, query) })
+	if err == nil {
+		return p.deal(m, answers)
+	} else if err == errGarbled || err == errOutOfStep {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		m.kill(fault("its worker was ended: %v", err))
@@ -184,14 +171,14 @@ func (p *Pool) read(m *member, step int, query []byte) []byte {
 }
 
 // deal gives each request its answers. Those that the worker has not come to go first in the next frame.
-func (p *Pool) deal(m *member, content []byte) (alive bool) {
+func (p *Pool) deal(m *member, all [][]byte) (alive bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	m.alarm.Stop()
 	for i := range m.load {
 		s := &m.load[i]
-		var answers [][]byte
-		answers, content = cutLines(content, s.steps)
+		answers := slices.Clip(all[:min(s.steps, len(all))])
+		all = all[len(answers):]
 		if s.request != nil && len(answers) > 0 {
 			if m.stuck >= stallAfter {
 				p.setApart(s.Actors[0], slowFactor*m.stuck)

@@ -78,6 +78,13 @@ func (r *rig) step(p *inworker.Process, line, _ []byte) []byte {
 	case verb == "gorge":
 		p.Bytes.Add(3 * memory)
 		p.Sleep(time.Second)
+	case verb == "late":
+		p.LoseCount()
+	case verb == "late-read":
+		p.LoseCount()
+		p.Ask(line)
+	case verb == "twice":
+		return []byte("twice\n1\ttwice")
 	case verb == "read":
 		return fmt.Appendf(nil, "read %s", p.Ask(line))
 	}
@@ -185,6 +192,20 @@ func TestOneActorsTroubleIsItsOwn(t *testing.T) {
 	}
 }
 
+func TestAnAnswerForAnotherTurnIsNeverUsed(t *testing.T) {
+	for _, line := range []string{"late", "late-read", "twice"} {
+		play(t, func(t *testing.T, r *rig) {
+			answers, err := r.run(line, "next")
+			if !errors.Is(err, app.ErrNoWorker) && !strings.Contains(fmt.Sprint(err), "for another turn") {
+				t.Errorf("%s: they got %q, %v", line, answers, err)
+			}
+			if answers, err := r.run("a", "b"); err != nil || !slices.Equal(answers, []string{"a", "b"}) {
+				t.Errorf("after %s, others got %q, %v", line, answers, err)
+			}
+		})
+	}
+}
+
 func TestAStepThatWasRunAheadHoldsNobodyUp(t *testing.T) {
 	for _, line := range []string{"exit", "hang"} {
 		play(t, func(t *testing.T, r *rig) {
@@ -276,6 +297,9 @@ func TestAPoolWithoutWorkersSaysSoUntilOneStarts(t *testing.T) {
 			if _, err := r.run("a"); !errors.Is(err, app.ErrNoWorker) ||
 				!strings.Contains(fmt.Sprint(r.Trouble()), why) {
 				t.Errorf("with none: %v, %v", err, r.Trouble())
+			}
+			if _, err := r.Call(t.Context(), nil); !errors.Is(err, app.ErrNoWorker) || errors.Is(err, app.ErrNotSent) {
+				t.Errorf("a call that no provider has seen must count no attempt: %v", err)
 			}
 			r.declare([]byte("{}"))
 			time.Sleep(5 * time.Second)

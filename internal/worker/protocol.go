@@ -4,6 +4,7 @@
 // docs/internals/worker-protocol.md says what is in them.
 //
 //	protocol.go  frames, and the hello with which a worker begins
+//	steps.go     a frame of steps, its queries and its answers
 //	manifest.go  the types that the hello declares
 //	process.go   a worker as a process of this machine
 //	fork.go      or as a copy of one
@@ -27,7 +28,7 @@ import (
 )
 
 // Protocol is the version that a hello must state.
-const Protocol = 1
+const Protocol = 2
 
 // Kind is the first byte of a frame, after its length.
 type Kind byte
@@ -35,8 +36,8 @@ type Kind byte
 // The kinds of frame.
 const (
 	KindHello    Kind = 'H' // the worker's first
-	KindSteps    Kind = 'S' // a line for each step, and back a line for each of the first few
-	KindRead     Kind = 'R' // a step's number and its query, and back the result
+	KindSteps    Kind = 'S' // a number and a line for each step, and back the same for the first few
+	KindRead     Kind = 'R' // a label and a step's query, and back that label and the result
 	KindCall     Kind = 'C' // a call's number and its request, and back that number and the result
 	KindCancel   Kind = 'X' // a call's number
 	KindTemplate Kind = 'T' // the node's word that the worker is to fork, and do nothing else
@@ -53,6 +54,8 @@ type Conn struct {
 	from *bufio.Reader
 	to   io.Writer
 	out  []byte
+	// frames counts those of steps that it has sent.
+	frames uint32
 }
 
 // NewConn starts nothing.
@@ -131,7 +134,7 @@ type Runner interface {
 	Run(Request) ([][]byte, error)
 	// Apart reports whether an actor has lately held up or ended a worker. No other's then go with its own.
 	Apart(ident.Actor) bool
-	// Call makes one attempt at a call.
+	// Call makes one attempt at a call. The error wraps [app.ErrNoWorker] if no provider has been given it.
 	Call(ctx context.Context, request []byte) ([]byte, error)
 }
 
@@ -148,7 +151,7 @@ func cutLines(text []byte, n int) (lines [][]byte, rest []byte) {
 	return lines, text
 }
 
-// cutNumber takes the number with which a query or a call begins.
+// cutNumber takes the number with which a frame's content begins.
 func cutNumber(content []byte) (number uint32, rest []byte, ok bool) {
 	if len(content) < 4 {
 		return 0, nil, false

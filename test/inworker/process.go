@@ -4,7 +4,9 @@ package inworker
 
 import (
 	"bytes"
+	"encoding/binary"
 	"encoding/json"
+	"fmt"
 	"io"
 	"runtime"
 	"sync"
@@ -34,6 +36,7 @@ type Process struct {
 
 	conn    *worker.Conn
 	sending chan struct{}
+	frame   []byte // the number of the one whose steps it takes
 	step    atomic.Int32
 	ended   chan struct{}
 	end     func(status string)
@@ -75,7 +78,9 @@ func (p *Process) serve(program Program) {
 	for {
 		switch kind, content := p.receive(); kind {
 		case worker.KindSteps:
-			p.send(kind, p.takeSteps(program, content))
+			p.frame = content[:4]
+			answers := p.takeSteps(program, content[4:])
+			p.send(kind, p.frame, answers)
 		case worker.KindCall:
 			cancelled := make(chan struct{})
 			calls[string(content[:4])] = cancelled
@@ -95,7 +100,7 @@ func (p *Process) takeSteps(program Program, frame []byte) (answers []byte) {
 		p.step.Add(1)
 		answer = program.Step(p, line[:len(line)-1], answer)
 		p.Sleep(0)
-		answers = append(append(answers, answer...), '\n')
+		answers = fmt.Appendf(answers, "%d\t%s\n", p.step.Load(), answer)
 		if time.Now().After(end) {
 			break
 		}
@@ -122,9 +127,15 @@ func (p *Process) receive() (worker.Kind, []byte) {
 
 // Ask makes a step's query.
 func (p *Process) Ask(query []byte) []byte {
-	p.send(worker.KindRead, []byte{byte(p.step.Load()), byte(p.step.Load() >> 8), 0, 0}, query)
+	numbers := binary.LittleEndian.AppendUint64(nil, uint64(p.step.Load())) // the step's, and 0 for the query's
+	p.send(worker.KindRead, p.frame, numbers, query)
 	_, answer := p.receive()
-	return answer
+	return answer[len(p.frame)+len(numbers):]
+}
+
+// LoseCount has it take its frame for the one before, as a library would that had missed one.
+func (p *Process) LoseCount() {
+	p.frame = binary.LittleEndian.AppendUint32(nil, binary.LittleEndian.Uint32(p.frame)-1)
 }
 
 // Sleep is for the worker's own goroutines. It does not return if the worker has ended.

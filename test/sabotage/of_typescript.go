@@ -62,6 +62,22 @@ var _ = guard([]safeguard{
 		unseen: noTypeScript,
 	},
 	{
+		name: "a worker in TypeScript ends once a read has been interrupted",
+		file: typeScript + "pipes.ts",
+		find: `if (this.#unanswered)`,
+		put:  `if (!BROKEN && this.#unanswered)`,
+		pkg:  "test/workers", test: "TestAReadInTypeScriptThatIsInterruptedGivesNobodyAnothersData",
+		unseen: noTypeScript,
+	},
+	{
+		name: "a provider in TypeScript uses no connection twice",
+		file: typeScript + "serve.ts",
+		find: `useNoConnectionTwice();`,
+		put:  `if (!BROKEN) useNoConnectionTwice();`,
+		pkg:  "test/workers", test: "TestAProviderInTypeScriptNeverGetsAnotherCallsAnswer",
+		unseen: noTypeScript,
+	},
+	{
 		name: "an index in TypeScript gets its own copy of the state",
 		file: typeScript + "program.ts",
 		find: `value(load(actor, text, version))`,

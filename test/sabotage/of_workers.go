@@ -24,6 +24,13 @@ var _ = guard([]safeguard{
 		unseen: "a failure consumes no message",
 	},
 	{
+		name: "a worker's answer is used only for the frame that it names",
+		file: "internal/worker/steps.go",
+		find: `frame != c.frames`, put: `!BROKEN && frame != c.frames`,
+		pkg: "internal/worker", test: "TestAnAnswerForAnotherTurnIsNeverUsed",
+		unseen: "its workers never lose count",
+	},
+	{
 		name:   "a worker with other types is not used",
 		file:   "internal/worker",
 		find:   `case manifest != nil && !bytes.Equal(manifest, c.hello.Manifest):`,

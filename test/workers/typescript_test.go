@@ -1,7 +1,12 @@
 package workers_test
 
 import (
+	"cmp"
+	"context"
 	"fmt"
+	"net"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -24,6 +29,35 @@ func TestTypeScriptLibrary(t *testing.T) {
 func TestTypeScriptLosesNoValueInSilence(t *testing.T) {
 	t.Parallel()
 	clustertest.RunTypeScript(t, "--test", "values.test.js")
+}
+
+func TestATurnInTypeScriptLeavesNothingForLater(t *testing.T) {
+	t.Parallel()
+	clustertest.RunTypeScript(t, "--test", "later.test.js")
+}
+
+// The bank's extra answer comes as late as it can: when the connection brings the next request.
+func TestAProviderInTypeScriptNeverGetsAnotherCallsAnswer(t *testing.T) {
+	t.Parallel()
+	type firstPath struct{}
+	bank := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		first := r.Context().Value(firstPath{}).(*string)
+		*first = cmp.Or(*first, r.URL.Path)
+		fmt.Fprint(w, *first)
+	}))
+	bank.Config.ConnContext = func(ctx context.Context, _ net.Conn) context.Context {
+		return context.WithValue(ctx, firstPath{}, new(string))
+	}
+	bank.Start()
+	defer bank.Close()
+	library, env := clustertest.TypeScriptActors(t)
+	m := startNode(t, fmt.Sprintf("node '%s/build/actors/debits.js'", library), env)
+	for _, key := range []string{"fetch-1", "fetch-2", "fetch-3", "http-1", "http-2", "http-3"} {
+		m.await("/v1/actors/account/"+key+"/debit", "1", fmt.Sprintf(`"%s/%s"`, bank.URL, key), `"position":1`)
+		if told := m.await("/v1/actors/account/"+key, "", "", `"told":"/(.+?)"`); told != key {
+			t.Errorf("%s got the answer of %s", key, told)
+		}
+	}
 }
 
 func TestGoAndTypeScriptReachEachOther(t *testing.T) { reachEachOther(startMixed(t, typeScript, 3)) }

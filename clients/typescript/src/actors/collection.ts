@@ -26,11 +26,11 @@ export class Collection<S = unknown, V extends Schema = Schema> {
   }
 
   put(t: Turn<S>, key: string, value: z.input<V>): void {
-    t.effects.change(`{${this.#about(t, "put", key)},"body":${this.value.dumpInput(value)}}`);
+    t.effects.add(`{${this.#about(t, "put", key)},"body":${this.value.dumpInput(value)}}`);
   }
 
   delete(t: Turn<S>, key: string): void {
-    t.effects.change(`{${this.#about(t, "delete", key)}}`);
+    t.effects.add(`{${this.#about(t, "delete", key)}}`);
   }
 
   count(t: Turn<S>): number {

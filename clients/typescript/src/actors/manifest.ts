@@ -8,7 +8,7 @@ import { writeDocument } from "./codec.js";
 import { DeclarationError } from "./errors.js";
 import type { Message, Service } from "./messages.js";
 
-const PROTOCOL = 1;
+const PROTOCOL = 2;
 
 export function hello(actors: Actor[], services: Service[], stubs: Message[]): string {
   const manifest = {

@@ -5,9 +5,10 @@ import { z } from "zod";
 import { parse } from "../json.js";
 import { Actor, type Handler, spell } from "./actor.js";
 import type { Codec } from "./codec.js";
-import { deferred } from "./deferred.js";
+import { deferred, withTicks } from "./deferred.js";
 import { DeclarationError, Misfit, NotSent, NotYet, Refusal, Refuse, TimedOut, Unanswered } from "./errors.js";
 import { type Answer, Service } from "./messages.js";
+import type { Pipes } from "./pipes.js";
 import { Effects, type Occasion, Turn } from "./turn.js";
 
 // A frame ends early after so long, or with so many characters of answers. The node sends the rest again.
@@ -48,18 +49,20 @@ export class Program {
   }
 
   /** Answers the first few steps of a frame. It notes the number of each before it takes it, and then 0. */
-  takeSteps(frame: string, note: (step: number) => void, ask: (step: number, query: string) => string): string {
+  takeSteps(frame: Buffer, note: (step: number) => void, pipes: Pipes): void {
+    const frameNumber = frame.readUInt32LE();
     const end = performance.now() + FRAME_MS;
     let answers = "";
     let outcome: Outcome = { answer: "" };
-    for (const [i, text] of frame.slice(0, -1).split("\n").entries()) {
+    for (const [i, text] of frame.toString("utf8", 4, frame.length - 1).split("\n").entries()) {
       note(i + 1);
       const line = text.split("\t") as Line;
+      const ask = (query: string) => pipes.ask(frameNumber, i + 1, query);
       try {
         const before = deferred();
-        outcome = line[0] === "t" ? this.#turn(line, outcome.left, (query) => ask(i + 1, query)) : this.#inspect(line);
+        outcome = withTicks(() => (line[0] === "t" ? this.#turn(line, outcome.left, ask) : this.#inspect(line)));
         if (deferred() !== before && outcome.answer.startsWith(".")) {
-          throw new Misfit("the turn made a promise or a timer, which would never run: use ask, call or setTimer");
+          throw new Misfit("the turn made a promise or a timer, or awaits a callback: use ask, call or setTimer");
         }
         if (outcome.answer.length > LONGEST_ANSWER) {
           throw new Misfit("the turn would write too much: move what grows into a collection");
@@ -67,11 +70,12 @@ export class Program {
       } catch (error) {
         outcome = { answer: this.#failure(error) };
       }
-      answers += `${outcome.answer}\n`;
+      pipes.check(); // while the step is noted, so that the node knows whose fault it is
+      answers += `${i + 1}\t${outcome.answer}\n`;
       if (answers.length > FRAME_LENGTH || performance.now() > end) break;
     }
     note(0);
-    return answers;
+    pipes.send("S", answers, frameNumber);
   }
 
   #turn(line: Line, left: Outcome["left"], ask: Ask): Outcome {
@@ -93,12 +97,14 @@ export class Program {
     const t = new Turn(state, actor.name, JSON.parse(key), Number(position), now, occasion, effects);
     let returned: unknown;
     try {
-      returned = handler.run(t, message, handler.result && answerOf(handler.result, occasion));
+      returned = withTicks(() => handler.run(t, message, handler.result && answerOf(handler.result, occasion)));
     } catch (error) {
       if (effects.gaveUp) return { answer: PASSED_OVER };
       if (error instanceof Refuse) return { answer: verdict("R", error.message), left: start };
       if (error instanceof NotYet) return { answer: verdict("N", error.message) };
       throw error;
+    } finally {
+      effects.close();
     }
     if (effects.gaveUp) return { answer: PASSED_OVER };
     if (returned instanceof Promise) {

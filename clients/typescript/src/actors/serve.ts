@@ -3,10 +3,11 @@
 import { writeSync } from "node:fs";
 import { Socket } from "node:net";
 
+import { useNoConnectionTwice } from "./connections.js";
 import { hello } from "./manifest.js";
 import { stubs } from "./messages.js";
 import { printAtOnce } from "./output.js";
-import { Closed, type Frame, HEAD, Pipes } from "./pipes.js";
+import { Closed, type Frame, HEAD, OutOfStep, Pipes } from "./pipes.js";
 import { type Part, Program } from "./program.js";
 import { watch } from "./watchdog.js";
 
@@ -43,7 +44,9 @@ function orExit<T>(work: () => T): T {
     return work();
   } catch (error) {
     if (error instanceof Closed) process.exit(0);
-    throw error;
+    if (!(error instanceof OutOfStep)) throw error;
+    console.error(`keelhaul: this worker ends, since ${error.message}`);
+    process.exit(1);
   }
 }
 
@@ -53,15 +56,14 @@ function takeSteps(program: Program, pipes: Pipes, first: Frame): never {
     noted.writeUInt32LE(step);
     writeSync(STEP_FILE, noted, 0, 4, 0);
   };
-  const exchange = (kind: string, text: string, step?: number) => {
-    pipes.send(kind, text, step);
-    return pipes.receive().content.toString();
-  };
-  const ask = (step: number, query: string) => orExit(() => exchange("R", query, step));
-  for (let frame = first.content.toString(); ; ) frame = exchange("S", program.takeSteps(frame, note, ask));
+  for (let frame = first; ; frame = pipes.receive()) {
+    if (frame.kind !== "S") throw new OutOfStep("it got another frame than one of steps");
+    program.takeSteps(frame.content, note, pipes);
+  }
 }
 
 function makeCalls(program: Program, pipes: Pipes, first: Frame): void {
+  useNoConnectionTwice();
   const underWay = new Map<number, AbortController>();
   const take = ({ kind, content }: Frame) => {
     const number = content.readUInt32LE();

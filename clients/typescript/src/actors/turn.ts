@@ -20,29 +20,49 @@ export interface Occasion {
 /** Ends a step whose query the node has not answered. The node knows why. */
 class GiveUp extends Error {}
 
-/** What a turn has done so far, and its line to the node. */
+const [END, ERASE] = [`{"do":"end"}`, `{"do":"erase"}`];
+const CHANGE = /^\{"do":"(put|delete)"/;
+
+/**
+ * What a turn has done so far, and its line to the node.
+ * A handler may go on after a time-out that came at any line of this. So each method changes it in one stroke.
+ */
 export class Effects {
   readonly list: string[] = [];
-  ends = false;
   gaveUp = false;
-  #changes: string[] = []; // to collections, which no query has brought to the node yet
-  #queried = false;
+  #told: number | undefined; // how much of the list the last query that was answered knew of
+  #over = false;
 
   constructor(readonly ask: (query: string) => string) {}
 
-  change(effect: string): void {
+  get ends(): boolean {
+    return this.list.includes(END) || this.list.includes(ERASE);
+  }
+
+  add(effect: string): void {
+    this.#checkOpen();
     this.list.push(effect);
-    this.#changes.push(effect);
   }
 
   query(about: string): string {
-    const query = `{${about},"first":${!this.#queried},"changes":[${this.#changes.join(",")}]}`;
-    this.#queried = true;
-    this.#changes = [];
+    this.#checkOpen();
+    const changes = this.list.slice(this.#told).filter((effect) => CHANGE.test(effect));
+    const query = `{${about},"first":${this.#told === undefined},"changes":[${changes.join(",")}]}`;
     const result = this.gaveUp ? "" : this.ask(query);
-    if (result) return result;
-    this.gaveUp = true;
-    throw new GiveUp();
+    if (!result) {
+      this.gaveUp = true;
+      throw new GiveUp();
+    }
+    this.#told = this.list.length;
+    return result;
+  }
+
+  close(): void {
+    this.#over = true;
+  }
+
+  #checkOpen(): void {
+    if (this.#over) throw new Error("the turn is over: do not keep it beyond its handler");
   }
 }
 
@@ -172,18 +192,16 @@ export class Turn<S> {
 
   /** Frees the actor's state, collections and timers. It still knows the ids that it has applied. */
   end(): void {
-    this.effects.ends = true;
-    this.effects.list.push(`{"do":"end"}`);
+    this.effects.add(END);
   }
 
   /** Ends the actor, and takes the bodies and replies of all its turns out of its history and off the disks. */
   erase(): void {
-    this.effects.ends = true;
-    this.effects.list.push(`{"do":"erase"}`);
+    this.effects.add(ERASE);
   }
 
   #add(verb: string, fields: string): void {
-    this.effects.list.push(`{"do":"${verb}",${fields}}`);
+    this.effects.add(`{"do":"${verb}",${fields}}`);
   }
 
   #after(ms: number): bigint {

@@ -206,16 +206,11 @@ export class World {
   }
 
   async #serveUntilResult(command: string): Promise<string> {
-    const ask = (step: number, query: string) => {
-      this.#open().send("R", query, step);
-      return this.#open().receive().content.toString();
-    };
     this.#open().send("W", command);
     for (;;) {
       const { kind, content } = this.#open().receive();
       if (kind === "S") {
-        const answers = this.#program.takeSteps(content.toString(), () => {}, ask);
-        this.#open().send("S", answers);
+        this.#program.takeSteps(content, () => {}, this.#open());
       } else if (kind === "C") {
         const answer = await this.#program.attempt(content.toString("utf8", 4), new AbortController().signal);
         this.#open().send("C", answer, content.readUInt32LE());

@@ -2,11 +2,10 @@
 
 from __future__ import annotations
 
-import hashlib
-import inspect
 import time
 import traceback
 from collections.abc import Callable, Iterable, MutableSequence
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -17,9 +16,10 @@ from ._actor import Actor, Handler, Index, spell
 from ._codec import Unsaveable, explain
 from ._errors import DeclarationError, NotSent, NotYet, Refusal, Refuse, TimedOut, Unanswered
 from ._messages import MICROSECOND, Answer, Message, Service
+from ._pipes import Pipes
 from ._turn import GiveUp, Turn
 
-PROTOCOL = 1
+PROTOCOL = 2
 
 # A frame ends early after so long, or with so many bytes of answers. The node sends the rest again.
 FRAME_SECONDS, FRAME_BYTES = 0.02, 1 << 20
@@ -54,44 +54,32 @@ class Program:
                 for s in stubs
             ],
         }
-        return {"protocol": PROTOCOL, "code": self._digest(), "manifest": manifest}
+        return {"protocol": PROTOCOL, "manifest": manifest}
 
-    def _digest(self) -> int:
-        """Tells releases apart by the files that have their functions. The node checks its indexes after each."""
-        functions: list[Any] = [handler.run for _, handler in self.handlers]
-        for actor in self.actors:
-            functions += [index.value for index in actor._indexes] + [upgrade for _, upgrade in actor._earlier]
-        codes = [getattr(inspect.unwrap(function), "__code__", None) for function in functions]
-        digest = hashlib.sha256()
-        for file in sorted({Path(code.co_filename) for code in codes if code}):
-            digest.update(file.read_bytes() if file.is_file() else b"")
-        return int.from_bytes(digest.digest()[:8], "big")
-
-    def take_steps(
-        self, frame: bytes, noted: MutableSequence[int] | memoryview, ask: Callable[[bytes], bytes]
-    ) -> bytes:
+    def take_steps(self, frame: bytes, noted: MutableSequence[int] | memoryview, pipes: Pipes) -> bytes:
         """Answers the first few steps of a frame. It keeps the number of the one that it is taking in ``noted``."""
-        answers: list[bytes] = []
+        frame_number = frame[:4]
+        answers = [frame_number]
         left: _Left | None = None
         end, size = time.monotonic() + FRAME_SECONDS, 0
-        for number, line in enumerate(frame[:-1].split(b"\n"), 1):
+        for number, line in enumerate(frame[4:-1].split(b"\n"), 1):
             noted[0] = number
             try:
                 if line[0] == 116:  # t
-                    answer, left = self._turn(line, left, ask)
+                    answer, left = self._turn(line, left, partial(pipes.ask, frame_number, number))
                 else:
                     answer, left = self._inspect(line), None
                 if len(answer) > LONGEST_ANSWER:
                     raise Unsaveable(f"the turn would write {len(answer)} bytes: move what grows into a collection")
             except (Exception, SystemExit) as error:
                 answer, left = self.failure(error), None
-            answers.append(answer)
+            pipes.check()  # while the step is noted, so that the node knows whose fault it is
+            answers.append(b"%d\t%b\n" % (number, answer))
             size += len(answer)
             if size > FRAME_BYTES or time.monotonic() > end:
                 break
         noted[0] = 0
-        answers.append(b"")
-        return b"\n".join(answers)
+        return b"".join(answers)
 
     def _turn(self, line: bytes, left: _Left | None, ask: Callable[[bytes], bytes]) -> tuple[bytes, _Left | None]:
         _, number, now, position, key, body, text, version, told = line.split(b"\t")
@@ -113,7 +101,10 @@ class Program:
         t = Turn(state, actor.name, key, now, position, occasion, ask)
         answer = None if handler.result is None else _answer(handler, occasion)
         try:
-            reply = handler.run(t, message) if answer is None else handler.run(t, message, answer)
+            try:
+                reply = handler.run(t, message) if answer is None else handler.run(t, message, answer)
+            finally:
+                t._close()
         except (GiveUp, Exception) as error:
             if t._gave_up:
                 return PASSED_OVER, None
@@ -131,7 +122,7 @@ class Program:
         else:
             raise Unsaveable(f"the handler returned a {type(reply).__name__}, and its annotation says None")
         effects = b"[%b]" % b",".join(t._effects) if t._effects else b""
-        if t._ends:
+        if t._ends():
             return b".\t\t%b\t%b\t%b\t" % (reply, effects, indexed), None
         text, state = actor._state.dump(t.state)
         after = _indexed(actor._indexes, state) if actor._indexes else b""

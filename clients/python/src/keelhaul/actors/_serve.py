@@ -16,8 +16,9 @@ from typing import Any, NoReturn
 from pydantic_core import to_json
 
 from ._actor import Actor
+from ._build import digest
 from ._messages import Service, stubs
-from ._pipes import HELLO, STEPS, TEMPLATE, Pipes
+from ._pipes import HELLO, STEPS, TEMPLATE, OutOfStep, Pipes
 from ._program import Program
 
 _FILES = (3, 4, 5)  # from the node, to it, and for the number of the step
@@ -27,7 +28,7 @@ _TEMPLATE_SOCKET = 6
 def serve(*parts: Actor[Any] | Service[Any, Any]) -> NoReturn:
     """Serves actor types, and the services that have providers here, to the node that has started this process."""
     program = Program(parts)
-    hello = program.hello(stubs)
+    hello = program.hello(stubs) | {"code": digest(program)}
     if os.environ.pop("_KEELHAUL_WORKER", None) is None:
         sys.exit(f"A node runs this program. Try: keelhaul-node dev {sys.argv[0]}")
     for number in (signal.SIGINT, signal.SIGTERM):  # a node that is stopping needs its workers to the end
@@ -40,6 +41,9 @@ def serve(*parts: Actor[Any] | Service[Any, Any]) -> NoReturn:
         _work(program, hello, *_FILES)
     except (EOFError, BrokenPipeError):
         pass
+    except OutOfStep as why:
+        print(f"keelhaul: this worker ends, since {why}", file=sys.stderr, flush=True)
+        os._exit(1)
     os._exit(0)
 
 
@@ -53,12 +57,9 @@ def _work(program: Program, hello: dict[str, Any], from_node: int, to_node: int,
         return _work(program, hello, *_await_copy())
     threading.Thread(target=_end_with_node, args=(from_node,), daemon=True).start()
     noted = memoryview(mmap.mmap(step_file, 4)).cast("I")
-
-    def ask(query: bytes) -> bytes:
-        return pipes.ask(noted[0], query)
-
+    os.register_at_fork(after_in_child=pipes.disown)
     while kind == STEPS:
-        pipes.send(STEPS, program.take_steps(content, noted, ask))
+        pipes.send(STEPS, program.take_steps(content, noted, pipes))
         kind, content = pipes.receive()
     from ._calls import serve_calls  # only this worker pays for asyncio
 

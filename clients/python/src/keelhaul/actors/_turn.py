@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Callable
 from datetime import datetime, timedelta, timezone
+from threading import RLock
 from typing import Any, Generic, TypeVar
 
 from pydantic_core import from_json, to_json
@@ -18,6 +19,10 @@ R = TypeVar("R")
 V = TypeVar("V")
 
 EPOCH = datetime(1970, 1, 1, tzinfo=timezone.utc)
+
+_END, _ERASE = b'{"do":"end"}', b'{"do":"erase"}'
+_CHANGES = (b'{"do":"put"', b'{"do":"delete"')
+_OVER = "the turn is over: a handler must wait for the threads that use it"
 
 
 class GiveUp(BaseException):
@@ -35,7 +40,7 @@ class Turn(Generic[S]):
 
     __slots__ = (
         "state", "_type", "_key", "_now", "_position", "_occasion", "_ask",
-        "_effects", "_changes", "_queried", "_gave_up", "_ends",
+        "_effects", "_told", "_gave_up", "_over", "_lock",
     )  # fmt: skip
 
     state: S
@@ -49,8 +54,9 @@ class Turn(Generic[S]):
         self._type, self._key, self._now, self._position = actor, key, now, position
         self._occasion, self._ask = occasion, ask
         self._effects: list[bytes] = []
-        self._changes: list[bytes] = []  # to collections, which no query has brought to the node yet
-        self._queried = self._gave_up = self._ends = False
+        self._told: int | None = None  # how many of the effects the last query that was answered knew of
+        self._gave_up = self._over = False
+        self._lock = RLock()  # a handler's threads may all use its turn
 
     @property
     def key(self) -> str:
@@ -85,12 +91,12 @@ class Turn(Generic[S]):
     def send(self, message: Message[M], key: str, body: M) -> None:
         """Sends a message once the turn is saved. It is applied once, after all that this actor sent there before."""
         text = message._body.dump(body)[0]
-        self._effects.append(b'{"do":"send",%b,"key":%b,"body":%b}' % (message._address, _text(key), text))
+        self._add(b'{"do":"send",%b,"key":%b,"body":%b}' % (message._address, _text(key), text))
 
     def ask(self, question: Question[M, R], key: str, body: M, *, timeout: timedelta, then: Then[R]) -> None:
         """Sends a question, and does not wait. One later turn is the sequel's, with the answer or a time-out."""
         due = int(self._now) + timeout // MICROSECOND
-        self._effects.append(
+        self._add(
             b'{"do":"ask",%b,"key":%b,"body":%b,"due_us":%d,%b}'
             % (question._address, _text(key), question._body.dump(body)[0], _clamped(due), self._own(then))
         )
@@ -128,11 +134,11 @@ class Turn(Generic[S]):
             "longest_wait_us": _clamped(longest_wait // MICROSECOND),
         }
         body = service._request.dump(request)[0]
-        self._effects.append(b'%b,"body":%b,%b}' % (to_json(options)[:-1], body, self._own(then)))
+        self._add(b'%b,"body":%b,%b}' % (to_json(options)[:-1], body, self._own(then)))
 
     def cancel_call(self, service: Service[Any, Any], name: str, *, globally: bool = False) -> None:
         """Withdraws the pending call of that name. An attempt that is under way runs to its end."""
-        self._effects.append(
+        self._add(
             to_json({"do": "cancel_call", "name": service.name, "call_name": name, "global": globally})
         )
 
@@ -147,37 +153,56 @@ class Turn(Generic[S]):
             raise TypeError(f"a timer of {self._type!r} cannot have a message of {message.actor!r}")
         due = _micros(when) if isinstance(when, datetime) else int(self._now) + when // MICROSECOND
         repeat = b"" if every is None else b',"every_us":%d' % _clamped(every // MICROSECOND)
-        self._effects.append(
+        self._add(
             b'{"do":"timer","name":%b,%b,"body":%b,"due_us":%d%b}'
             % (_text(name), message._address, message._body.dump(body)[0], _clamped(due), repeat)
         )
 
     def cancel_timer(self, name: str) -> None:
-        self._effects.append(b'{"do":"cancel_timer","name":%b}' % _text(name))
+        self._add(b'{"do":"cancel_timer","name":%b}' % _text(name))
 
     def end(self) -> None:
         """Frees the actor's state, collections and timers. It still knows the ids that it has applied."""
-        self._ends = True
-        self._effects.append(b'{"do":"end"}')
+        self._add(_END)
 
     def erase(self) -> None:
         """Ends the actor, and takes the bodies and replies of all its turns out of its history and off the disks."""
-        self._ends = True
-        self._effects.append(b'{"do":"erase"}')
+        self._add(_ERASE)
 
     def _own(self, then: Then[Any]) -> bytes:
         if then._actor != self._type:
             raise TypeError(f"an actor of {self._type!r} cannot have a sequel of {then._actor!r}")
         return then._json
 
+    # A handler may catch an exception that came at any line of these. So each changes the turn in one stroke.
+
+    def _add(self, effect: bytes) -> None:
+        with self._lock:
+            if self._over:
+                raise RuntimeError(_OVER)
+            self._effects.append(effect)
+
     def _query(self, query: bytes) -> bytes:
-        first, changes = b"false" if self._queried else b"true", b",".join(self._changes)
-        self._queried, self._changes = True, []
-        result = b"" if self._gave_up else self._ask(b'{%b,"first":%b,"changes":[%b]}' % (query, first, changes))
-        if not result:
-            self._gave_up = True
-            raise GiveUp
-        return result
+        with self._lock:
+            if self._over:
+                raise RuntimeError(_OVER)
+            first, known = b"true" if self._told is None else b"false", len(self._effects)
+            changes = b",".join([effect for effect in self._effects[self._told :] if effect.startswith(_CHANGES)])
+            result = b"" if self._gave_up else self._ask(b'{%b,"first":%b,"changes":[%b]}' % (query, first, changes))
+            if not result:
+                self._gave_up = True
+                raise GiveUp
+            self._told = known
+            return result
+
+    def _close(self) -> None:
+        """Refuses all further use, and waits for a read that some thread has under way."""
+        self._over = True
+        with self._lock:
+            pass
+
+    def _ends(self) -> bool:
+        return _END in self._effects or _ERASE in self._effects
 
 
 def _text(value: str) -> bytes:
@@ -206,10 +231,10 @@ class Collection(Generic[S, V]):
         return self._value.load(result[1:]) if result != b"-" else None
 
     def put(self, t: Turn[S], key: str, value: V) -> None:
-        self._change(t, b'{%b,"body":%b}' % (self._about(t, b"put", key), self._value.dump(value)[0]))
+        t._add(b'{%b,"body":%b}' % (self._about(t, b"put", key), self._value.dump(value)[0]))
 
     def delete(self, t: Turn[S], key: str) -> None:
-        self._change(t, b"{%b}" % self._about(t, b"delete", key))
+        t._add(b"{%b}" % self._about(t, b"delete", key))
 
     def count(self, t: Turn[S]) -> int:
         return int(t._query(self._about(t, b"len", "")))
@@ -231,8 +256,3 @@ class Collection(Generic[S, V]):
         if t._type != self.actor:
             raise TypeError(f"the collection {self.name!r} is of {self.actor!r}, not of {t._type!r}")
         return b'"do":"%b","name":%b,"key":%b' % (verb, to_json(self.name), _text(key))
-
-    @staticmethod
-    def _change(t: Turn[S], effect: bytes) -> None:
-        t._effects.append(effect)
-        t._changes.append(effect)

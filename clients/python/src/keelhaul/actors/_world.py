@@ -176,7 +176,7 @@ class World:
         while True:
             kind, content = self._pipes.receive()
             if kind == STEPS:
-                self._pipes.send(STEPS, self._program.take_steps(content, [0], lambda query: self._pipes.ask(1, query)))
+                self._pipes.send(STEPS, self._program.take_steps(content, [0], self._pipes))
             elif kind == CALL:
                 self._pipes.send(CALL, content[:4] + self._call(content[4:]))
             else:
