@@ -199,13 +199,14 @@ func (s *site) upgradeFolders() {
 	s.start(s.program, s.Nodes[1], last)
 	stopCharging()
 	s.audit()
-	s.await("the version to rise", func() bool { return s.version() == journal.Version })
+	s.await("the version to pass the baseline, with a node away", func() bool { return s.version() == journal.Baseline+1 })
 	if s.release.FolderFormat == 5 { // it shares the wire version of a release that rolls
 		s.refuseLatecomer(s.Nodes[0])
 	}
 	s.wantRefusal(s.oldProgram, s.killed(last), "run the version that wrote it")
 	s.start(s.program, s.Nodes...)
 	s.awaitWhole()
+	s.await("the version to rise", func() bool { return s.version() == journal.Version })
 	s.awaitSweep()
 	s.audit()
 	s.refuseOldCommand()
