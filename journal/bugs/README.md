@@ -1,6 +1,6 @@
 # Bugs
 
-One entry for each: how it showed, its cause, the fix, the test and the cost. Only the [known issues](../../docs/known-issues.md) say which are open,
+One entry for each: how it showed, its cause, the fix, the test and the cost. Only the [known issues](../../README.md#known-issues) say which are open,
 whatever an entry says. Entries were sorted into areas by their words, so search all areas for a name.
 
 - [Stored values and releases](values/README.md)

@@ -6,7 +6,7 @@ They had four cores of a busy machine, and up to six ran at a time. **No fixed b
 ## The 108 bugs
 
 Each has an entry in this journal and a test in the repository, and every test that those entries name exists. 103 are fixed, and five are open under their own names.
-Many of the fixed ones have left something narrower, which the [known issues](../../docs/known-issues.md) list.
+Many of the fixed ones have left something narrower, which the [known issues](../../README.md#known-issues) list.
 
 | First cases | Outcome |
 | --- | --- |

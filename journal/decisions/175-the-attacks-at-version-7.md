@@ -4,7 +4,7 @@ An outside tester made `379c13b` lose data in eight ways, and ours found over 10
 Nearly all came from reading the code for what it assumes, and then arranging that on real processes.
 
 So each fix is attacked in the same way, by someone who did not write it, and other testers attack the parts that nobody has changed. They get the promises and the known bugs, and not our view of what is safe.
-A find counts once a script repeats it on unchanged programs, and passes with the trigger left out. Each has [its own entry](../bugs/README.md), or is a [known issue](../../docs/known-issues.md).
+A find counts once a script repeats it on unchanged programs, and passes with the trigger left out. Each has [its own entry](../bugs/README.md), or is a [known issue](../../README.md#known-issues).
 
 | Commit | Part | Minutes | Found |
 | --- | --- | --- | --- |

@@ -1,7 +1,7 @@
 # 177. The attacks at version 8
 
 They went as [the last ones](175-the-attacks-at-version-7.md) did. A find counts once a script repeats it on unchanged programs, and passes with the trigger left out.
-Each has [its own entry](../bugs/README.md), or is a [known issue](../../docs/known-issues.md).
+Each has [its own entry](../bugs/README.md), or is a [known issue](../../README.md#known-issues).
 
 | Commit | Part | Minutes | Found |
 | --- | --- | --- | --- |

@@ -1,6 +1,6 @@
 # 178. The attacks at version 9
 
-They went as [the last ones](177-the-attacks-at-version-8.md) did. Each find has [its own entry](../bugs/README.md), or is a [known issue](../../docs/known-issues.md).
+They went as [the last ones](177-the-attacks-at-version-8.md) did. Each find has [its own entry](../bugs/README.md), or is a [known issue](../../README.md#known-issues).
 
 | Commit | Part | Minutes | Found |
 | --- | --- | --- | --- |

@@ -1,6 +1,6 @@
 # 179. The attacks at version 10
 
-They went as [the last ones](178-the-attacks-at-version-9.md) did. Each find has [its own entry](../bugs/README.md), or is a [known issue](../../docs/known-issues.md).
+They went as [the last ones](178-the-attacks-at-version-9.md) did. Each find has [its own entry](../bugs/README.md), or is a [known issue](../../README.md#known-issues).
 
 | Commit | Part | Minutes | Found |
 | --- | --- | --- | --- |

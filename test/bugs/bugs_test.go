@@ -76,7 +76,8 @@ func byKind(t *testing.T) (open, limits []bug) {
 
 func TestTheKnownIssuesAreTheOpenBugs(t *testing.T) {
 	open, _ := byKind(t)
-	wantTold(t, "docs/known-issues.md", read(t, "docs/known-issues.md"), open)
+	_, section, _ := strings.Cut(read(t, "README.md"), "\n## Known issues\n")
+	wantTold(t, "README.md", section, open)
 }
 
 func TestTheFaultModelHasTheLimits(t *testing.T) {
