@@ -1,6 +1,7 @@
 package keelhaul
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -18,6 +19,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/node/process"
 	"github.com/keelhaul/keelhaul/internal/node/program"
 	"github.com/keelhaul/keelhaul/internal/ops/dev"
+	"github.com/keelhaul/keelhaul/internal/worker/goworker"
 )
 
 // App is a program that has flags of its own, or services for its actors to call.
@@ -96,10 +98,13 @@ func settle(cmd *cobra.Command) error {
 	switch {
 	case cmd.Name() == "dev":
 		return program.NotEmpty(cmd.Flags(), "data") // without which the cluster is deleted at the end
-	case cmd.Name() == "serve" && !dev.IsChild(): // the nodes of "dev" are none of the cluster that the environment describes
-		return program.Settle(cmd.Flags())
+	case cmd.Name() != "serve", dev.IsChild(): // the nodes of "dev" are none of the cluster that the environment describes
+		return nil
+	case goworker.IsChild():
+		given, err := givenByNode()
+		return cmp.Or(err, program.SettleAgain(cmd.Flags(), given.Settings))
 	}
-	return nil
+	return program.Settle(cmd.Flags())
 }
 
 // program is what a node would run. Its services are known only once Setup has run.

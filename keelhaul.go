@@ -127,7 +127,8 @@ type Node struct {
 	// Log defaults to [slog.Default].
 	Log *slog.Logger
 
-	resting func() // set where the process is ours
+	resting  func() // set where the process is ours
+	settings []byte // the text of --config, as the node has read it
 }
 
 // Run runs the node until ctx ends; it then hands its actors to other nodes and
@@ -207,7 +208,7 @@ func (n Node) Run(ctx context.Context) error {
 		e.KeepCrash = keepCrash
 	}
 	if n.Isolate && len(n.Types)+len(n.Services) > 0 {
-		launch = goworker.Self(running.Manifest)
+		launch = goworker.Self(workerStart{Manifest: running.Manifest, Settings: n.settings}.encode())
 	}
 	if e.Generation, err = env.OpenGeneration(env.VMClock); e.Generation != nil {
 		e.Log.Info("the hypervisor will tell this node if its machine is restored from a snapshot")
@@ -230,11 +231,11 @@ func (n Node) Run(ctx context.Context) error {
 
 // serveAsWorker returns only if it cannot begin.
 func serveAsWorker(code commands.Program, e env.Env, memory int64) error {
-	manifest, err := goworker.Given()
+	given, err := givenByNode()
 	if err != nil {
 		return err
 	}
-	types, services, err := code.ForGoWorker(manifest)
+	types, services, err := code.ForGoWorker(given.Manifest)
 	if err == nil {
 		goworker.Main(invoke.Program{Types: types, Services: services}, e.Rand, process.GoWorkerMemory(memory))
 	}

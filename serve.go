@@ -47,7 +47,7 @@ a crash, or with an empty or outdated data folder, use the same command line.`,
 				}
 			}
 			process.Tune(n.Memory, n.Log)
-			n.resting = process.ReturnMemory
+			n.resting, n.settings = process.ReturnMemory, program.SettledText(cmd.Flags())
 			return n.Run(ctx)
 		},
 	}

@@ -14,7 +14,6 @@ import (
 // The end of that worker is a failed attempt of each call in it.
 type caller struct {
 	cfg      Config
-	manifest []byte
 	stopped  context.Context
 	running  sync.WaitGroup
 	starting chan struct{} // is held to start a worker
@@ -34,8 +33,8 @@ type provider struct {
 	status  string // once it has ended
 }
 
-func newCaller(stopped context.Context, cfg Config, manifest []byte) *caller {
-	return &caller{cfg: cfg, manifest: manifest, stopped: stopped, starting: make(chan struct{}, 1)}
+func newCaller(stopped context.Context, cfg Config) *caller {
+	return &caller{cfg: cfg, stopped: stopped, starting: make(chan struct{}, 1)}
 }
 
 func (c *caller) call(ctx context.Context, request []byte) ([]byte, error) {
@@ -92,7 +91,7 @@ func (c *caller) enter(ctx context.Context, result chan []byte) (*provider, uint
 	}
 	if c.current == nil {
 		c.mu.Unlock()
-		started, err := c.cfg.start(c.stopped, c.cfg.Launch, c.manifest)
+		started, err := c.cfg.start(c.stopped)
 		c.mu.Lock()
 		if err != nil {
 			return nil, 0, err

@@ -27,11 +27,12 @@ const (
 type duty uint8
 
 const (
-	idle    duty = iota
-	sharing      // it has a frame of any requests
-	solo         // it has only steps of an actor that is kept apart
-	stalled      // it was sharing, and has been relieved of all but the step that holds it up
-	ending       // it has been killed
+	idle      duty = iota
+	sharing        // it has a frame of any requests
+	venturing      // or of those whose handlers are in [bursts]
+	solo           // it has only steps of an actor that is kept apart
+	stalled        // it was sharing, and has been relieved of all but the step that holds it up
+	ending         // it has been killed
 )
 
 // member is one of a pool's workers. [Pool.mu] guards it.
@@ -63,7 +64,19 @@ type share struct {
 }
 
 // sound reports whether it can be counted on for shared frames.
-func (m *member) sound() bool { return !m.bloated && (m.duty == idle || m.duty == sharing) }
+func (m *member) sound() bool { return !m.bloated && (m.duty == idle || m.shares()) }
+
+func (m *member) shares() bool { return m.duty == sharing || m.duty == venturing }
+
+// giveShared gives it a frame of the first requests, and returns the rest.
+func (m *member) giveShared(d duty, requests []*request) []*request {
+	n, size := 0, 0
+	for ; n < len(requests) && size < frameBytes; n++ {
+		size += len(requests[n].Lines)
+	}
+	m.give(d, slices.Clone(requests[:n]))
+	return slices.Delete(requests, 0, n)
+}
 
 func (m *member) give(d duty, requests []*request) {
 	m.duty, m.alone, m.step, m.stuck, m.used = d, d == solo, 0, 0, time.Now()
@@ -231,7 +244,7 @@ func (p *Pool) look(m *member) {
 		verdict := fault("it ran for more than %v, and its worker was ended; a turn must not wait", p.cfg.Limit)
 		verdict.Overran = true
 		m.kill(verdict)
-	case m.stuck >= stallAfter && m.duty == sharing:
+	case m.stuck >= stallAfter && m.shares():
 		p.relieve(m)
 	case m.stuck >= stallAfter && m.duty == solo && step > 1: // which was only run ahead, and holds up the first
 		m.kill(nil)
@@ -257,6 +270,10 @@ func (p *Pool) suspect(m *member, step int, apartFor time.Duration) *share {
 	s, place := m.find(step)
 	if s == nil {
 		return nil
+	}
+	if !p.isApart(s.Actors[place]) {
+		lines, _ := cutLines(s.Lines, place+1)
+		p.bursts.noteFailure(lines[place], time.Now())
 	}
 	p.setApart(s.Actors[place], apartFor)
 	if place > 0 {
@@ -298,6 +315,8 @@ func (p *Pool) bury(m *member) {
 		p.setApart(s.Actors[0], guiltyFor)
 		s.finish(nil, verdict)
 		s.request = nil
+	} else if s != nil {
+		s.repeated = true
 	}
 	p.requeue(slices.DeleteFunc(m.takeBack(nil), func(r *request) bool {
 		if step == 0 && m.number > r.after { // all the earlier ones may have been killed at one stroke

@@ -34,8 +34,9 @@ const (
 
 // Config describes a [Pool].
 type Config struct {
-	// Launch starts the first worker, and the one for calls. Copy, unless nil, starts all others.
-	Launch, Copy Launch
+	Launch Launch
+	// Like has the code and the manifest that every worker must have. If it is nil, those are the first one's.
+	Like *Hello
 	// Workers is how many take shared frames at once.
 	Workers int
 	// Limit is how long a step may take.
@@ -49,13 +50,12 @@ type Config struct {
 //
 // A frame takes all the requests that wait, and never waits to fill. So frames grow with the load, and an idle
 // worker adds no delay. An actor that has held up or ended a worker is kept apart for a while: its steps
-// have frames of their own, and those never take the last worker.
+// have frames of their own, and those never take the last worker. Nor do those of a handler that is in [bursts].
 //
 // A step has no effect until its caller uses the answer. So it may be taken any number of times, and after any
 // trouble the pool only has to decide who waits, and who fails.
 type Pool struct {
 	cfg   Config
-	hello Hello
 	calls *caller
 
 	stop    context.CancelFunc
@@ -72,17 +72,19 @@ type Pool struct {
 	enlisted     int   // so far
 	startErr     error // of the last start, if it failed
 	apart        map[ident.Actor]time.Time
+	bursts       bursts
 }
 
 // request is a [Request] that waits or is under way. [Pool.mu] guards it until it is done.
 type request struct {
 	Request
-	since   time.Time
-	after   int // so many workers had been enlisted when it came
-	losses  int // of later workers that had it, and that no step is blamed for
-	answers [][]byte
-	err     error
-	done    chan struct{}
+	since    time.Time
+	after    int  // so many workers had been enlisted when it came
+	losses   int  // of later workers that had it, and that no step is blamed for
+	repeated bool // its first step was in a worker as that ended
+	answers  [][]byte
+	err      error
+	done     chan struct{}
 }
 
 func (r *request) finish(answers [][]byte, err error) {
@@ -103,26 +105,28 @@ func (r *request) keepOwn() {
 	}
 }
 
-// Start returns once all its workers are ready, and agree on their manifest.
+// Start returns once all its workers are ready, and agree on their code and their manifest.
 func Start(ctx context.Context, cfg Config) (*Pool, error) {
 	cfg.Workers, cfg.Memory = max(cfg.Workers, 1), cmp.Or(cfg.Memory, DefaultMemory)
-	if cfg.Copy == nil {
-		cfg.Copy = cfg.Launch
-	}
 	first := make([]*child, cfg.Workers+spares)
 	errs := make([]error, len(first))
-	first[0], errs[0] = cfg.start(ctx, cfg.Launch, nil) // alone, so that a broken program says so once
-	if errs[0] != nil {
-		return nil, errs[0]
+	if cfg.Like == nil {
+		first[0], errs[0] = cfg.start(ctx)
+		if errs[0] != nil {
+			return nil, errs[0]
+		}
+		cfg.Like = &first[0].hello
 	}
-	p := &Pool{cfg: cfg, hello: first[0].hello, apart: map[ident.Actor]time.Time{}}
+	p := &Pool{cfg: cfg, apart: map[ident.Actor]time.Time{}, bursts: newBursts()}
 	var started sync.WaitGroup
-	for i := 1; i < len(first); i++ {
-		started.Go(func() { first[i], errs[i] = cfg.start(ctx, cfg.Copy, p.hello.Manifest) })
+	for i := range first {
+		if first[i] == nil {
+			started.Go(func() { first[i], errs[i] = cfg.start(ctx) })
+		}
 	}
 	started.Wait()
 	p.stopped, p.stop = context.WithCancel(context.Background())
-	p.calls = newCaller(p.stopped, cfg, p.hello.Manifest)
+	p.calls = newCaller(p.stopped, cfg)
 	p.mu.Lock()
 	for _, c := range first {
 		if c != nil {
@@ -137,20 +141,12 @@ func Start(ctx context.Context, cfg Config) (*Pool, error) {
 			err = errors.New(
 				"two starts of the worker declare different types: no default may come from the clock or from chance",
 			)
+		} else if errors.Is(err, errOtherCode) {
+			err = errors.New("two starts of the worker load different code: its files must not change as the node starts")
 		}
 		return nil, err
 	}
 	return p, nil
-}
-
-// Describe starts one worker, only to hear its hello.
-func Describe(ctx context.Context, launch Launch) (Hello, error) {
-	c, err := Config{}.start(ctx, launch, nil)
-	if err != nil {
-		return Hello{}, err
-	}
-	c.end()
-	return c.hello, nil
 }
 
 // child is a worker that has said hello.
@@ -171,11 +167,15 @@ var errOtherManifest = errors.New(
 	"the worker's types have changed, and the cluster has not judged them: restart the node",
 )
 
-// start wants that very manifest, unless it is nil.
-func (cfg Config) start(ctx context.Context, launch Launch, manifest []byte) (*child, error) {
+var errOtherCode = errors.New(
+	"the worker's code has changed in a way that its library could not undo: restart the node",
+)
+
+// start is the one door by which a process becomes a worker.
+func (cfg Config) start(ctx context.Context) (*child, error) {
 	ctx, cancel := context.WithTimeout(ctx, startLimit)
 	defer cancel()
-	process, err := launch(ctx)
+	process, err := cfg.Launch(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("cannot start the worker: %w", err)
 	}
@@ -196,8 +196,10 @@ func (cfg Config) start(ctx context.Context, launch Launch, manifest []byte) (*c
 		)
 	case err != nil:
 		err = fmt.Errorf("cannot start the worker: %w", err)
-	case manifest != nil && !bytes.Equal(manifest, c.hello.Manifest):
+	case cfg.Like != nil && !bytes.Equal(cfg.Like.Manifest, c.hello.Manifest):
 		err = errOtherManifest
+	case cfg.Like != nil && cfg.Like.Code != c.hello.Code:
+		err = errOtherCode
 	case cfg.Memory > 0 && c.memory() > cfg.Memory:
 		err = fmt.Errorf("the worker has %d MiB as it starts: raise --worker-memory", c.memory()>>20)
 	}
@@ -211,7 +213,7 @@ func (cfg Config) start(ctx context.Context, launch Launch, manifest []byte) (*c
 func (c *child) memory() int64 { return c.Memory(c.hello.PID) }
 
 // Hello is that of its first worker.
-func (p *Pool) Hello() Hello { return p.hello }
+func (p *Pool) Hello() Hello { return *p.cfg.Like }
 
 // Trouble says why the pool has no worker and can start none, if that is so.
 func (p *Pool) Trouble() error {
@@ -313,24 +315,46 @@ func (p *Pool) dispatch() {
 			m.kill(nil)
 		}
 	}
-	for len(p.shared) > 0 && p.doing(sharing) < p.cfg.Workers && p.idle() != nil {
-		n, size := 0, 0
-		for ; n < len(p.shared) && size < frameBytes; n++ {
-			size += len(p.shared[n].Lines)
-		}
-		p.idle().give(sharing, slices.Clone(p.shared[:n]))
-		p.shared = slices.Delete(p.shared, 0, n)
-	}
-	for len(p.solo) > 0 && p.doing(solo) < p.slowPlaces() && p.idle() != nil && p.doing(idle)+p.doing(sharing) > 1 {
-		p.idle().give(solo, slices.Clone(p.solo[:1]))
-		p.solo = slices.Delete(p.solo, 0, 1)
-	}
+	p.handOut()
 	for p.stopped.Err() == nil && p.count((*member).sound)+p.starting < p.cfg.Workers+spares {
 		if p.startErr != nil && p.starting > 0 { // one at a time is enough to find out whether it is mended
 			break
 		}
 		p.starting++
 		p.running.Go(p.startOne)
+	}
+}
+
+// handOut gives frames to idle workers.
+func (p *Pool) handOut() {
+	safe, risky := p.bursts.part(p.shared)
+	if len(risky) > 0 {
+		p.giveSolos() // first, or a busy handler would keep them waiting for good
+	}
+	// If no worker can be started, the last one is all that the risky steps have to wait for.
+	for len(risky) > 0 && p.doing(venturing) < p.cfg.Workers && (p.doing(idle) > 1 || p.startErr != nil && p.idle() != nil) {
+		risky = p.idle().giveShared(venturing, risky)
+	}
+	for len(safe) > 0 && p.doing(sharing) < p.cfg.Workers && p.idle() != nil {
+		safe = p.idle().giveShared(sharing, safe)
+	}
+	p.shared = append(safe, risky...)
+	p.giveSolos()
+}
+
+func (p *Pool) giveSolos() {
+	for p.doing(solo) < p.slowPlaces() && p.idle() != nil && p.doing(idle)+p.doing(sharing) > 1 {
+		// A step that has just ended one worker may end the next, and be the first of many. So it gives the spares a
+		// moment to be replaced.
+		whole := p.count((*member).sound) >= p.cfg.Workers+spares
+		i := slices.IndexFunc(p.solo, func(r *request) bool {
+			return whole || !r.repeated || time.Since(r.since) >= p.cfg.Limit/2
+		})
+		if i < 0 || p.bursts.underWay() && p.doing(idle) == 1 {
+			return
+		}
+		p.idle().give(solo, slices.Clone(p.solo[i:i+1]))
+		p.solo = slices.Delete(p.solo, i, i+1)
 	}
 }
 
@@ -350,7 +374,7 @@ func (p *Pool) reviewTrouble() error {
 }
 
 func (p *Pool) startOne() {
-	c, err := p.cfg.start(p.stopped, p.cfg.Copy, p.hello.Manifest)
+	c, err := p.cfg.start(p.stopped)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if err != nil && p.stopped.Err() == nil && (p.startErr == nil || p.startErr.Error() != err.Error()) {
@@ -409,6 +433,7 @@ var errCrowded = fmt.Errorf(
 func (p *Pool) expire(now time.Time) {
 	maps.DeleteFunc(p.apart, func(_ ident.Actor, until time.Time) bool { return !now.Before(until) })
 	p.anyApart.Store(len(p.apart) > 0)
+	p.bursts.expire(now)
 	p.solo = slices.DeleteFunc(p.solo, func(r *request) bool {
 		late := now.Sub(r.since) > 2*p.cfg.Limit
 		if late {

@@ -34,6 +34,7 @@ type rig struct {
 
 	mu       sync.Mutex
 	manifest []byte
+	code     uint64
 	started  []*inworker.Process
 	taken    map[string]int
 }
@@ -55,7 +56,7 @@ func play(t *testing.T, story func(*testing.T, *rig)) {
 func (r *rig) launch(context.Context) (worker.Process, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	p := inworker.Program{Manifest: r.manifest, StartTime: startTime, Step: r.step, Call: call}.Start()
+	p := inworker.Program{Manifest: r.manifest, Code: r.code, StartTime: startTime, Step: r.step, Call: call}.Start()
 	r.started = append(r.started, p)
 	return p, nil
 }
@@ -257,6 +258,27 @@ func TestTroubleThatIsRepeatedNeverTakesTheLastWorker(t *testing.T) {
 	})
 }
 
+func TestABurstOfTroubleHoldsUpNoOtherHandler(t *testing.T) {
+	for _, how := range []string{"exit", "hang"} {
+		for _, gap := range []time.Duration{0, 50 * time.Millisecond, 400 * time.Millisecond} {
+			play(t, func(t *testing.T, r *rig) {
+				r.beside(func() {
+					var troubled sync.WaitGroup
+					for i := range 40 {
+						troubled.Go(func() {
+							if _, err := r.run(fmt.Sprint(how, " \thandler\t", i)); err == nil {
+								t.Error("it has passed")
+							}
+						})
+						time.Sleep(gap)
+					}
+					troubled.Wait()
+				})
+			})
+		}
+	}
+}
+
 func TestKillsFromOutsideFailNothing(t *testing.T) {
 	play(t, func(t *testing.T, r *rig) {
 		r.beside(func() {
@@ -308,6 +330,25 @@ func TestAPoolWithoutWorkersSaysSoUntilOneStarts(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAWorkerWithOtherCodeTakesNeitherStepsNorCalls(t *testing.T) {
+	play(t, func(t *testing.T, r *rig) {
+		r.mu.Lock()
+		r.code++
+		r.mu.Unlock()
+		for _, p := range r.alive() {
+			p.Kill()
+		}
+		time.Sleep(5 * time.Second)
+		_, ofStep := r.run("a")
+		_, ofCall := r.Call(t.Context(), nil)
+		for _, err := range []error{ofStep, ofCall} {
+			if !errors.Is(err, app.ErrNoWorker) || !strings.Contains(err.Error(), "code has changed") {
+				t.Errorf("it got %v", err)
+			}
+		}
+	})
 }
 
 func TestAProvidersTroubleFailsOnlyAttempts(t *testing.T) {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"os"
 	"os/exec"
 	"strings"
@@ -35,77 +34,48 @@ type Process interface {
 // variable tells a worker that it is one.
 const variable = "_KEELHAUL_WORKER=1"
 
-// Command launches a line for the shell. What the worker prints goes to this process's standard error.
-func Command(line string) Launch {
-	return func(context.Context) (Process, error) {
-		p, err := startCommand(line)
-		if err != nil {
-			return nil, err
-		}
-		return p, nil
-	}
-}
-
-// startCommand gives the worker its files as descriptors 3 to 5, and a socket as 6.
-func startCommand(line string) (*osProcess, error) {
-	ours, theirs, err := socketPair()
-	if err != nil {
-		return nil, err
-	}
-	f, err := newFiles()
-	defer closeAll(f.reads, f.writes, theirs)
+// startCommand runs a line for the shell, with descriptors 3 to 7. What it prints goes to this process's standard error.
+func startCommand(line string, pin *os.File, env ...string) (Process, error) {
+	reads, to, err1 := os.Pipe()
+	from, writes, err2 := os.Pipe()
+	step, err3 := newUnnamedFile()
+	// By the end of this pipe a worker learns, with no need to read a frame, that the node has gone.
+	watches, lifeline, err4 := os.Pipe()
+	defer closeAll(reads, writes, watches)
 	cmd := exec.Command("/bin/sh", "-c", line)
-	cmd.Env = append(os.Environ(), variable)
-	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = os.Stderr, os.Stderr, []*os.File{f.reads, f.writes, f.step, theirs}
+	cmd.Env = append(append(os.Environ(), variable), env...)
+	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = os.Stderr, os.Stderr, []*os.File{reads, writes, step, watches, pin}
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // so that a kill reaches all that the command starts
+	err := errors.Join(err1, err2, err3, err4)
+	if err == nil {
+		_, err = step.Write(make([]byte, 4))
+	}
 	if err == nil {
 		err = cmd.Start()
 	}
 	if err != nil {
-		closeAll(f.to, f.from, f.step)
-		return nil, errors.Join(err, ours.Close())
+		closeAll(to, from, step, lifeline)
+		return nil, err
 	}
-	p := f.process(cmd.Process.Pid, func() string {
-		defer ours.Close()
-		_ = cmd.Wait() // ProcessState has the outcome
-		return cmd.ProcessState.String()
-	})
-	p.socket = ours
-	return p, nil
-}
-
-// files are a worker's two pipes, with the node's ends first, and the file in which it notes its step.
-type files struct{ to, from, reads, writes, step *os.File }
-
-func newFiles() (f files, _ error) {
-	var errs [3]error
-	f.reads, f.to, errs[0] = os.Pipe()
-	f.from, f.writes, errs[1] = os.Pipe()
-	f.step, errs[2] = newStepFile()
-	return f, errors.Join(errs[:]...)
-}
-
-// process takes the worker's process group, and what waits for its end.
-func (f files) process(group int, wait func() string) *osProcess {
-	p := &osProcess{Reader: f.from, Writer: f.to, step: f.step}
+	p := &osProcess{Reader: from, Writer: to, step: step}
 	p.kill = sync.OnceFunc(func() {
-		_ = syscall.Kill(-group, syscall.SIGKILL) // it may have ended
-		closeAll(f.to, f.from)
+		_ = syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) // it may have ended
+		closeAll(to, from, lifeline)
 	})
 	p.wait = sync.OnceValue(func() string {
 		defer p.kill() // what it has started may hold the pipes open
-		return wait()
+		_ = cmd.Wait() // ProcessState has the outcome
+		return cmd.ProcessState.String()
 	})
-	return p
+	return p, nil
 }
 
-func newStepFile() (*os.File, error) {
+func newUnnamedFile() (*os.File, error) {
 	f, err := os.CreateTemp("", "keelhaul-worker-")
 	if err != nil {
 		return nil, err
 	}
-	_, err = f.Write(make([]byte, 4))
-	return f, errors.Join(err, os.Remove(f.Name()))
+	return f, os.Remove(f.Name())
 }
 
 func closeAll(files ...*os.File) {
@@ -118,11 +88,8 @@ type osProcess struct {
 	io.Reader
 	io.Writer
 	step *os.File
-	// socket takes a template's orders. By its end any worker learns, with no need to read a frame, that the node has
-	// gone. A copy has none.
-	socket *net.UnixConn
-	kill   func()
-	wait   func() string
+	kill func()
+	wait func() string
 }
 
 func (p *osProcess) Kill()        { p.kill() }

@@ -7,9 +7,10 @@
 //	steps.go     a frame of steps, its queries and its answers
 //	manifest.go  the types that the hello declares
 //	process.go   a worker as a process of this machine
-//	fork.go      or as a copy of one
+//	pin.go       which runs the code that the node started with
 //	pool.go      which worker gets which steps
 //	member.go    one frame's trip, and what follows when a worker exits, hangs or leaks
+//	burst.go     and when many do
 //	calls.go     the worker that runs providers
 //	direct.go    a worker without a pool, for a program's own tests
 package worker
@@ -24,6 +25,8 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
 
@@ -35,13 +38,12 @@ type Kind byte
 
 // The kinds of frame.
 const (
-	KindHello    Kind = 'H' // the worker's first
-	KindSteps    Kind = 'S' // a number and a line for each step, and back the same for the first few
-	KindRead     Kind = 'R' // a label and a step's query, and back that label and the result
-	KindCall     Kind = 'C' // a call's number and its request, and back that number and the result
-	KindCancel   Kind = 'X' // a call's number
-	KindTemplate Kind = 'T' // the node's word that the worker is to fork, and do nothing else
-	KindWorld    Kind = 'W' // a test's command, and back its result
+	KindHello  Kind = 'H' // the worker's first
+	KindSteps  Kind = 'S' // a number and a line for each step, and back the same for the first few
+	KindRead   Kind = 'R' // a label and a step's query, and back that label and the result
+	KindCall   Kind = 'C' // a call's number and its request, and back that number and the result
+	KindCancel Kind = 'X' // a call's number
+	KindWorld  Kind = 'W' // a test's command, and back its result
 )
 
 // maxFrame is far more than the largest turn.
@@ -99,12 +101,17 @@ type Hello struct {
 	Protocol int `json:"protocol"`
 	// PID is that of the process whose memory counts, which the command may have started in its turn.
 	PID int `json:"pid"`
-	// Code is a digest of its source, which tells one release from another.
+	// Code is a digest of all its code. It is the same for all the workers of a node.
 	Code uint64 `json:"code"`
-	// Forks says that it can be a template: see [Forker].
-	Forks bool `json:"forks"`
+	// Pin is how later workers come to load the same: see [Pinned].
+	Pin Variable `json:"pin"`
 	// Manifest is a [Manifest]. It is the same, byte for byte, for all the workers of a node.
 	Manifest json.RawMessage `json:"manifest"`
+}
+
+// Build tells one release from another. A default may differ where the code does not.
+func (h Hello) Build() uint64 {
+	return xxhash.Sum64(binary.LittleEndian.AppendUint64(bytes.Clone(h.Manifest), h.Code))
 }
 
 // ParseHello reads a worker's first frame.

@@ -19,6 +19,7 @@ import (
 // Program is what a worker runs.
 type Program struct {
 	Manifest []byte
+	Code     uint64
 	// StartTime passes before its hello. An empty Manifest has it exit then.
 	StartTime time.Duration
 	// Step answers a line. It is given the answer before it in the frame, if any.
@@ -72,7 +73,7 @@ func (p *Process) serve(program Program) {
 	if program.Manifest == nil {
 		p.Exit()
 	}
-	hello, _ := json.Marshal(worker.Hello{Protocol: worker.Protocol, Manifest: program.Manifest})
+	hello, _ := json.Marshal(worker.Hello{Protocol: worker.Protocol, Code: program.Code, Manifest: program.Manifest})
 	p.send(worker.KindHello, hello)
 	calls := map[string]chan struct{}{}
 	for {

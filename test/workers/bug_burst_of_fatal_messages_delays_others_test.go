@@ -9,11 +9,12 @@ import (
 	"time"
 )
 
-// Node.js cannot fork, so each fatal message costs two starts of the program, and others wait once the spares are gone.
+// Each fatal message costs two starts of the program. Sound messages for the same handler cannot be told from those, and
+// wait once the spares are gone.
 func TestBugBurstOfFatalMessagesDelaysOthers(t *testing.T) {
 	m := startMixed(t, typeScript, 1)
-	pack := func(i int) { m.await("/v1/actors/box/sound/pack", fmt.Sprint(i), `{"goods": []}`, `"position"`) }
-	pack(0)
+	send := func(i int) { m.await("/v1/actors/box/sound/trouble", fmt.Sprint(i), `{"how": ""}`, `"position"`) }
+	send(0)
 	var fatal sync.WaitGroup
 	defer fatal.Wait()
 	for box := range 40 {
@@ -21,7 +22,7 @@ func TestBugBurstOfFatalMessagesDelaysOthers(t *testing.T) {
 	}
 	for i := 1; i <= 100; i++ {
 		start := time.Now()
-		pack(i)
+		send(i)
 		if waited := time.Since(start); waited > 500*time.Millisecond {
 			t.Fatalf("a sound actor waited %v behind fatal messages", waited)
 		}

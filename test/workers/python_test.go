@@ -202,7 +202,7 @@ func TestANodeWithoutWorkersStopsHostingUntilOneStarts(t *testing.T) {
 	}
 	pack(1)
 	must.Do(t, os.WriteFile(m.flaw, []byte("import"), 0o600))
-	m.Nodes[0].Pause() // or it would fork another before its template is killed
+	m.Nodes[0].Pause() // so that it loses them all at once
 	for _, pid := range offspringOf(m.Nodes[0].PID()) {
 		_ = syscall.Kill(pid, syscall.SIGKILL) // it may have ended with its parent
 	}
@@ -212,6 +212,20 @@ func TestANodeWithoutWorkersStopsHostingUntilOneStarts(t *testing.T) {
 	must.Do(t, os.Remove(m.flaw))
 	m.await("/readyz", "", "", `"status":"ready"`)
 	pack(3)
+}
+
+func TestWorkersShareNothingThatTheirProgramHasLoaded(t *testing.T) {
+	t.Parallel()
+	_, env := clustertest.PythonActors(t)
+	m := startNode(t, "python3 testdata/loaded.py", env)
+	for i := range 4 {
+		loader, worker, _ := strings.Cut(m.await("/v1/actors/probe/p/ask", fmt.Sprint(i), "{}", `"reply":\[(.*?)\]`), ",")
+		if loader != worker {
+			t.Fatalf("worker %s is a copy of %s", worker, loader)
+		}
+		must.Do(t, syscall.Kill(must.Get(strconv.Atoi(worker)), syscall.SIGKILL))
+		awaitEnd(t, worker)
+	}
 }
 
 func TestAProgramThatCannotBeServedSaysWhyAtItsStart(t *testing.T) {

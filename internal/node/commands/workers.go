@@ -73,11 +73,12 @@ func (p Program) Describe(ctx context.Context) (app.Registry, app.Services, erro
 	if p.Worker == "" {
 		return p.whole(nil, nil)
 	}
-	hello, err := worker.Describe(ctx, worker.Command(p.Worker))
+	pinned, err := worker.Pin(ctx, p.Worker)
 	if err != nil {
 		return nil, nil, err
 	}
-	return p.whole(hello.Manifest, nil)
+	defer pinned.Close()
+	return p.whole(pinned.Hello.Manifest, nil)
 }
 
 // Running is a program whose workers, if any, are ready.
@@ -107,9 +108,12 @@ func (p Program) Start(ctx context.Context, limits WorkerLimits, log *slog.Logge
 	} else if limits.Count < 0 || limits.Count > maxWorkers || limits.Memory < 0 || limits.TurnTimeout < 0 {
 		return r, fmt.Errorf("--workers must be from 1 to %d, and no limit can be negative", maxWorkers)
 	}
-	forker := worker.NewForker(p.Worker)
+	pinned, err := worker.Pin(ctx, p.Worker)
+	if err != nil {
+		return r, err
+	}
 	pool, err := worker.Start(ctx, worker.Config{
-		Launch: worker.Command(p.Worker), Copy: forker.Launch, Log: log,
+		Launch: pinned.Launch, Like: &pinned.Hello, Log: log,
 		Memory: limits.Memory, Limit: cmp.Or(limits.TurnTimeout, 2*time.Second),
 		Workers: cmp.Or(
 			limits.Count,
@@ -117,12 +121,12 @@ func (p Program) Start(ctx context.Context, limits WorkerLimits, log *slog.Logge
 		), // a node's own work on a turn takes several times a worker's
 	})
 	if err != nil {
-		forker.Close()
+		pinned.Close()
 		return r, err
 	}
-	r = Running{Code: pool.Hello().Code, Manifest: pool.Hello().Manifest, Trouble: pool.Trouble, Close: func() {
+	r = Running{Code: pool.Hello().Build(), Manifest: pool.Hello().Manifest, Trouble: pool.Trouble, Close: func() {
 		pool.Close()
-		forker.Close()
+		pinned.Close()
 	}}
 	if r.Types, r.Services, err = p.whole(pool.Hello().Manifest, pool); err != nil {
 		r.Close()

@@ -25,20 +25,35 @@ func AddConfigFlag(flags *pflag.FlagSet) {
 // Settle gives each flag that the command line left out its value from the
 // environment or, failing that, from the file. So a setting has one name, one
 // parser and one help text, wherever it is written.
-func Settle(flags *pflag.FlagSet) error {
+func Settle(flags *pflag.FlagSet) error { return settle(flags, setting.ReadFile) }
+
+// textNote is the annotation of the file's flag that has its text.
+const textNote = "text"
+
+// SettledText returns what the file had when [Settle] read it.
+func SettledText(flags *pflag.FlagSet) []byte {
+	return []byte(strings.Join(flags.Lookup(configFlag).Annotations[textNote], ""))
+}
+
+// SettleAgain is [Settle] with another process's [SettledText] in place of the file, which may have been edited since.
+func SettleAgain(flags *pflag.FlagSet, text []byte) error {
+	return settle(flags, func(string) ([]byte, error) { return text, nil })
+}
+
+func settle(flags *pflag.FlagSet, read func(path string) ([]byte, error)) error {
 	err := FromEnvironment(flags, namesOf(flags)...)
 	path := flags.Lookup(configFlag).Value.String()
 	if err != nil || path == "" {
 		return err
 	}
-	text, err := setting.ReadFile(path)
+	text, err := read(path)
 	if err == nil {
 		err = settleFrom(flags, text)
 	}
 	if err != nil {
 		return fmt.Errorf("--%s %s: %w", configFlag, path, err)
 	}
-	return nil
+	return flags.SetAnnotation(configFlag, textNote, []string{string(text)})
 }
 
 // settleFrom hands the flags their values as they are written. Were YAML to

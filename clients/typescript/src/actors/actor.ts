@@ -54,8 +54,6 @@ export class Actor<S extends Schema = Schema> {
   readonly handlers: Handler[] = [];
   readonly collections: { name: string; value: Codec }[] = [];
   readonly indexes: Index[] = [];
-  /** The modules that have declared its indexes and migrations, by path or URL. */
-  readonly files = new Set<string>();
 
   constructor(
     readonly name: string,
@@ -109,7 +107,6 @@ export class Actor<S extends Schema = Schema> {
     { kind, version = 1 }: { kind: K; version?: number },
     value: (state: z.output<S>) => Indexed[K] | null,
   ): void {
-    this.files.add(fileThatCalled(this.index));
     this.indexes.push({ name, version, kind, value: synchronous(value, `the index "${name}"`) });
   }
 
@@ -123,7 +120,6 @@ export class Actor<S extends Schema = Schema> {
       throw new DeclarationError(`"${this.name}" needs migrate(${next}) next: give one for each version, in order`);
     }
     const codec = new Codec(old, `the state of "${this.name}" at version ${version}`);
-    this.files.add(fileThatCalled(this.migrate));
     this.earlier.push({ codec, upgrade: synchronous(upgrade, `the migration of "${this.name}"`) });
   }
 }
@@ -136,18 +132,6 @@ export function actor<S extends Schema>(name: string, state: S, { feed = false }
 function synchronous(run: (...args: never[]) => unknown, what: string): (...args: unknown[]) => unknown {
   if (Object.prototype.toString.call(run) === "[object Function]") return run as (...args: unknown[]) => unknown;
   throw new DeclarationError(`${what} must be a plain function, since a turn does not wait: use ask or call`);
-}
-
-function fileThatCalled(method: Function): string {
-  const { prepareStackTrace } = Error;
-  try {
-    Error.prepareStackTrace = (_, sites) => sites[0]?.getFileName();
-    const holder: { stack?: string } = {};
-    Error.captureStackTrace(holder, method);
-    return holder.stack ?? "";
-  } finally {
-    Error.prepareStackTrace = prepareStackTrace;
-  }
 }
 
 /** Gives a value of an index as a query would. */

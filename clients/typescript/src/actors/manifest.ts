@@ -1,35 +1,20 @@
 // What a program tells the node of itself.
 
-import { createHash } from "node:crypto";
-import { readFileSync, statSync } from "node:fs";
-
 import type { Actor } from "./actor.js";
+import type { Build } from "./build.js";
 import { writeDocument } from "./codec.js";
 import { DeclarationError } from "./errors.js";
 import type { Message, Service } from "./messages.js";
 
 const PROTOCOL = 2;
 
-export function hello(actors: Actor[], services: Service[], stubs: Message[]): string {
+export function hello(actors: Actor[], services: Service[], stubs: Message[], build?: Build): string {
   const manifest = {
     types: actors.map(describeActor),
     services: services.map(describeService),
     stubs: stubs.map((s) => ({ type: s.actor, name: s.name, message: s.body.schema, reply: s.reply?.schema })),
   };
-  return writeDocument({ protocol: PROTOCOL, pid: process.pid, code: digest(actors), manifest });
-}
-
-/** Tells releases apart by their functions and the files that declare those. The node checks its indexes after each. */
-function digest(actors: Actor[]): number {
-  const hash = createHash("sha256");
-  for (const name of new Set([process.argv[1] ?? "", ...actors.flatMap(({ files }) => [...files])])) {
-    const file = name.startsWith("file:") ? new URL(name) : name;
-    if (statSync(file, { throwIfNoEntry: false })?.isFile()) hash.update(readFileSync(file));
-  }
-  for (const { handlers, indexes, earlier } of actors) {
-    hash.update([handlers.map((h) => h.run), indexes.map((x) => x.value), earlier.map((e) => e.upgrade)].join());
-  }
-  return hash.digest().readUIntBE(0, 6);
+  return writeDocument({ protocol: PROTOCOL, pid: process.pid, ...build, manifest });
 }
 
 function describeActor(actor: Actor): unknown {

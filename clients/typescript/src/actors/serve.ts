@@ -3,6 +3,7 @@
 import { writeSync } from "node:fs";
 import { Socket } from "node:net";
 
+import { identify } from "./build.js";
 import { useNoConnectionTwice } from "./connections.js";
 import { hello } from "./manifest.js";
 import { stubs } from "./messages.js";
@@ -21,8 +22,9 @@ class Aborted extends Error {}
  */
 export function serve(...parts: Part[]): void {
   const program = new Program(parts);
-  const greeting = hello(program.actors, program.services, stubs);
-  if (process.env._KEELHAUL_WORKER === undefined) {
+  const build = process.env._KEELHAUL_WORKER === undefined ? undefined : identify();
+  const greeting = hello(program.actors, program.services, stubs, build);
+  if (!build) {
     console.error(`A node runs this program. Try: keelhaul-node dev ${process.argv[1]}`);
     process.exit(1);
   }

@@ -1,7 +1,6 @@
 // Where zod or JavaScript would lose a value in silence.
 
 import assert from "node:assert/strict";
-import { rmSync, writeFileSync } from "node:fs";
 import { test, type TestContext } from "node:test";
 
 import * as kh from "keelhaul/actors";
@@ -139,22 +138,6 @@ test("an index that changes the state changes only its own copy", async (t) => {
   for (const name of "cab") await w.send(join, "q", name);
   assert.deepEqual(await w.read(box, "q"), { queue: ["c", "a", "b"] });
   assert.deepEqual(await w.find(box, "first", { eq: "c" }), ["q"]);
-});
-
-test("an index is not trusted after a change to the module that declares it", async (t) => {
-  const { hello } = await import(new URL("../../dist/actors/manifest.js", import.meta.url).href);
-  const digestWith = async (limit: number, name: string): Promise<number> => {
-    const file = new URL(`${name}.mjs`, import.meta.url);
-    t.after(() => rmSync(file));
-    const declare = `(box) => box.index("big", { kind: "boolean" }, (state) => state.n > LIMIT)`;
-    writeFileSync(file, `const LIMIT = ${limit}; export default ${declare};`);
-    const box = kh.actor("box", z.object({ n: z.int().default(0) }));
-    (await import(file.href)).default(box);
-    return JSON.parse(hello([box], [], [])).code;
-  };
-  const first = await digestWith(1, "first");
-  assert.equal(await digestWith(1, "same"), first);
-  assert.notEqual(await digestWith(2, "other"), first);
 });
 
 test("zod changes no value, and a record has no inherited keys", async (t) => {

@@ -1,22 +1,157 @@
-"""Which release a worker is."""
+"""Which release a worker is: all the modules that it has loaded or names in an import, but for Python's own.
+
+A node's first worker writes those into the pin, which the node gives to all later ones. See ``_pinned.py``.
+"""
 
 from __future__ import annotations
 
+import ast
 import hashlib
 import inspect
+import marshal
+import os
+import sys
+import time
+from collections.abc import Iterator
+from dataclasses import dataclass
+from importlib.machinery import ModuleSpec, SourceFileLoader
+from importlib.util import resolve_name
 from pathlib import Path
 from typing import Any
 
-from ._program import Program
+from . import _pinned
+from ._pinned import Pin
+
+_STANDARD = os.path.dirname(os.__file__) + os.sep
 
 
-def digest(program: Program) -> int:
-    """Tells releases apart by the files that have their functions. The node checks its indexes after each."""
-    functions: list[Any] = [handler.run for _, handler in program.handlers]
-    for actor in program.actors:
-        functions += [index.value for index in actor._indexes] + [upgrade for _, upgrade in actor._earlier]
-    codes = [getattr(inspect.unwrap(function), "__code__", None) for function in functions]
-    digest = hashlib.sha256()
-    for file in sorted({Path(code.co_filename) for code in codes if code}):
-        digest.update(file.read_bytes() if file.is_file() else b"")
-    return int.from_bytes(digest.digest()[:8], "big")
+@dataclass(frozen=True)
+class _Module:
+    path: str
+    loader: Any
+
+    @property
+    def installed(self) -> bool:
+        return not {"site-packages", "dist-packages"}.isdisjoint(self.path.split(os.sep))
+
+    @property
+    def standard(self) -> bool:
+        return self.path.startswith(_STANDARD) and not self.installed
+
+    def read(self) -> bytes:
+        try:
+            content: bytes = self.loader.get_data(self.path)  # which reaches into a zip
+        except (AttributeError, OSError):
+            content = Path(self.path).read_bytes() if os.path.isfile(self.path) else b""
+        return content
+
+
+def identify(own: set[str]) -> dict[str, Any]:
+    """Gives the hello's fields. ``own`` has the names of the modules that declare actors, wherever they lie."""
+    try:
+        if os.fstat(_pinned.DESCRIPTOR).st_size == 0:
+            return _write_pin({name.partition(".")[0] for name in [*own, __name__]})
+        return {"code": _check_pin()}
+    finally:
+        os.close(_pinned.DESCRIPTOR)
+
+
+def _write_pin(own: set[str]) -> dict[str, Any]:
+    import zipfile
+
+    modules = _loaded()
+    contents: dict[str, bytes] = {}
+    while unread := modules.keys() - contents.keys():
+        for name in unread:
+            module = modules[name]
+            contents[name] = module.read()
+            if module.path.endswith(".py") and (name.partition(".")[0] in own or not module.installed):
+                for other, found in _imported_by(name, module, contents[name]):
+                    if other.partition(".")[0] in own or not (found.installed or found.standard):
+                        modules.setdefault(other, found)
+    digests = {name: hashlib.sha256(content).digest() for name, content in contents.items()}
+    fields = {
+        "code": _code_of(digests),
+        "command": sys.orig_argv,
+        "first_folder": os.path.dirname(os.path.realpath(modules["__main__"].path)) if "__main__" in modules else "",
+        "paths": {name: module.path for name, module in modules.items()},
+        "digests": digests,
+        "sources": {m.path: contents[name] for name, m in modules.items() if type(m.loader) is SourceFileLoader},
+    }
+    with open(_pinned.DESCRIPTOR, "r+b", closefd=False) as file:
+        file.write(marshal.dumps(fields))
+        with zipfile.ZipFile(file, "a") as archive:  # a zip is read from its end
+            archive.writestr("sitecustomize.py", contents[_pinned.__name__])
+    pin = {"variable": "PYTHONPATH", "value": _pinned.ARCHIVE, "separator": os.pathsep}
+    return {"code": fields["code"], "pin": pin}
+
+
+def _check_pin() -> int:
+    """Returns the pin's code if that is what has been loaded. A command may have kept the pin from coming into force."""
+    if _pinned.NAME in sys.modules:
+        pin: Pin = sys.modules[_pinned.NAME].in_force
+    else:
+        pin = Pin()
+        pin.enforce()  # for what is imported later
+    digests = dict(pin.digests)
+    for name, module in _loaded().items():
+        # A library's threads may be further with their imports than they were in the first worker.
+        if module.path not in pin.served and (name in digests or not module.installed):
+            digests[name] = _digest_as_loaded(module)
+    return _code_of(digests)
+
+
+def _digest_as_loaded(module: _Module) -> bytes:
+    """Is empty for a file that has been written since the launch, of which nobody knows what was loaded."""
+    digest = hashlib.sha256(module.read()).digest()
+    launched = os.fstat(_pinned.DESCRIPTOR).st_ctime
+    return b"" if os.path.isfile(module.path) and launched < os.stat(module.path).st_ctime <= time.time() else digest
+
+
+def _code_of(digests: dict[str, bytes]) -> int:
+    """Leaves out the paths, which may differ from node to node."""
+    whole = hashlib.sha256(b"".join(name.encode() + b"\0" + digest for name, digest in sorted(digests.items())))
+    return int.from_bytes(whole.digest()[:8], "big")
+
+
+def _loaded() -> dict[str, _Module]:
+    modules = {}
+    for name, module in sorted(sys.modules.copy().items()):
+        # A plain look at a module that is loaded lazily would load it.
+        path, loader, spec = (inspect.getattr_static(module, f, None) for f in ("__file__", "__loader__", "__spec__"))
+        if isinstance(path, str) and name not in ("sitecustomize", _pinned.NAME, "__mp_main__"):
+            modules[spec.name if isinstance(spec, ModuleSpec) else name] = _Module(path, loader)
+    return {name: module for name, module in modules.items() if not module.standard}
+
+
+def _imported_by(name: str, module: _Module, source: bytes) -> Iterator[tuple[str, _Module]]:
+    """Runs nothing. An import within a function may not have happened yet."""
+    package = name if os.path.basename(module.path) == "__init__.py" else name.rpartition(".")[0]
+    try:
+        tree = ast.parse(source)
+    except (SyntaxError, ValueError):  # so it is never imported here
+        return
+    for node in ast.walk(tree):
+        if isinstance(node, ast.Import):
+            for alias in node.names:
+                yield from _find(alias.name)
+        elif isinstance(node, ast.ImportFrom) and node.level <= len(package.split(".") if package else []):
+            parent = resolve_name("." * node.level + (node.module or ""), package)
+            for alias in node.names:
+                yield from _find(f"{parent}.{alias.name}")
+
+
+def _find(name: str) -> Iterator[tuple[str, _Module]]:
+    """Gives a module and the packages around it, as far as they exist."""
+    parts, folders = name.split("."), None
+    for depth in range(1, len(parts) + 1):
+        name = ".".join(parts[:depth])
+        try:
+            spec = next(filter(None, (finder.find_spec(name, folders) for finder in sys.meta_path)), None)
+            folders = list(spec.submodule_search_locations or []) if spec else []
+        except Exception:  # such as from a finder that needs the package to be loaded
+            return
+        if spec and spec.has_location and spec.origin:
+            yield name, _Module(spec.origin, spec.loader)
+        if not folders:
+            return

@@ -5,7 +5,7 @@ from __future__ import annotations
 import struct
 from typing import IO
 
-HELLO, STEPS, READ, CALL, CANCEL, TEMPLATE, WORLD = b"H", b"S", b"R", b"C", b"X", b"T", b"W"
+HELLO, STEPS, READ, CALL, CANCEL, WORLD = b"H", b"S", b"R", b"C", b"X", b"W"
 
 _HEAD = struct.Struct("<Ic")
 _LABEL = struct.Struct("<4sII")  # a frame's number, a step's and a query's

@@ -8,7 +8,6 @@ import mmap
 import os
 import select
 import signal
-import socket
 import sys
 import threading
 from typing import Any, NoReturn
@@ -16,27 +15,26 @@ from typing import Any, NoReturn
 from pydantic_core import to_json
 
 from ._actor import Actor
-from ._build import digest
+from ._build import identify
 from ._messages import Service, stubs
-from ._pipes import HELLO, STEPS, TEMPLATE, OutOfStep, Pipes
+from ._pipes import HELLO, STEPS, OutOfStep, Pipes
 from ._program import Program
 
 _FILES = (3, 4, 5)  # from the node, to it, and for the number of the step
-_TEMPLATE_SOCKET = 6
 
 
 def serve(*parts: Actor[Any] | Service[Any, Any]) -> NoReturn:
     """Serves actor types, and the services that have providers here, to the node that has started this process."""
     program = Program(parts)
-    hello = program.hello(stubs) | {"code": digest(program)}
+    hello = program.hello(stubs)
     if os.environ.pop("_KEELHAUL_WORKER", None) is None:
         sys.exit(f"A node runs this program. Try: keelhaul-node dev {sys.argv[0]}")
     for number in (signal.SIGINT, signal.SIGTERM):  # a node that is stopping needs its workers to the end
         signal.signal(number, lambda *_: None)
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(line_buffering=True)
+    hello |= identify({getattr(handler.run, "__module__", "") for _, handler in program.handlers})
     gc.freeze()
-    hello["forks"] = threading.active_count() == 1  # a copy would lack the program's other threads
     try:
         _work(program, hello, *_FILES)
     except (EOFError, BrokenPipeError):
@@ -53,8 +51,6 @@ def _work(program: Program, hello: dict[str, Any], from_node: int, to_node: int,
     pipes = Pipes(open(from_node, "rb"), open(to_node, "wb"))
     pipes.send(HELLO, to_json({**hello, "pid": os.getpid()}))
     kind, content = pipes.receive()
-    if kind == TEMPLATE:
-        return _work(program, hello, *_await_copy())
     threading.Thread(target=_end_with_node, args=(from_node,), daemon=True).start()
     noted = memoryview(mmap.mmap(step_file, 4)).cast("I")
     os.register_at_fork(after_in_child=pipes.disown)
@@ -64,40 +60,6 @@ def _work(program: Program, hello: dict[str, Any], from_node: int, to_node: int,
     from ._calls import serve_calls  # only this worker pays for asyncio
 
     serve_calls(program, pipes, kind, content)
-
-
-def _await_copy() -> list[int]:
-    """Forks whenever the node sends a worker's files, and returns those in the copy.
-
-    The node is not the copy's parent. So a process between the two tells it their group, and how the copy has ended.
-    """
-    signal.signal(signal.SIGCHLD, signal.SIG_IGN)
-    with socket.socket(fileno=_TEMPLATE_SOCKET) as node:
-        while True:
-            _, files, _, _ = socket.recv_fds(node, 1, 4)
-            if not files:
-                raise EOFError
-            if os.fork() == 0:
-                break
-            _close(files)
-    signal.signal(signal.SIGCHLD, signal.SIG_DFL)
-    os.setpgid(0, 0)
-    *files, report = files
-    os.write(report, b"%d\n" % os.getpid())
-    copy = os.fork()
-    if copy == 0:
-        _close([report])
-        return files
-    _close(files)
-    code = os.waitstatus_to_exitcode(os.waitpid(copy, 0)[1])
-    status = f"exit status {code}" if code >= 0 else f"signal: {signal.strsignal(-code)}".lower()
-    os.write(report, status.encode() + b"\n")
-    raise EOFError
-
-
-def _close(descriptors: list[int]) -> None:
-    for descriptor in descriptors:
-        os.close(descriptor)
 
 
 def _end_with_node(from_node: int) -> None:

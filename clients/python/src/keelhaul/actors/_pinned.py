@@ -1,0 +1,104 @@
+"""Has Python load the code that its node started with, whatever a deploy has done to the files since.
+
+The node runs this file as ``sitecustomize`` in each worker, ahead of the program. So it imports nothing of ours, and
+little else. ``_build.py`` makes the pin, and checks that it has held.
+"""
+
+from __future__ import annotations
+
+import marshal
+import os
+import sys
+from importlib.machinery import ModuleSpec, PathFinder, SourceFileLoader
+from importlib.util import module_from_spec, spec_from_file_location
+from types import CodeType
+from typing import Any, NoReturn
+
+DESCRIPTOR = 7
+ARCHIVE = f"/dev/fd/{DESCRIPTOR}"
+NAME = "_keelhaul_pinned"  # in sys.modules, once it is in force
+
+
+class Pin:
+    """Is a finder of modules too."""
+
+    def __init__(self) -> None:
+        fields = marshal.loads(os.pread(DESCRIPTOR, os.fstat(DESCRIPTOR).st_size, 0))
+        self.code: int = fields["code"]
+        self.command: list[str] = fields["command"]
+        self.first_folder: str = fields["first_folder"]
+        self.paths: dict[str, str] = fields["paths"]
+        """By the modules' names."""
+        self.digests: dict[str, bytes] = fields["digests"]
+        self.sources: dict[str, bytes] = fields["sources"]
+        """By their paths. Native modules and those with loaders of their own have none."""
+        self.served: set[str] = set()
+        """The paths whose pinned source has been loaded."""
+
+    def enforce(self) -> None:
+        from_disk = SourceFileLoader.get_code
+
+        def get_code(loader: SourceFileLoader, name: str) -> CodeType | None:
+            path = str(loader.path)
+            if path not in self.sources:
+                return from_disk(loader, name)
+            code = from_disk(loader, name) if self._unchanged(path) else None  # for the sake of its cached bytecode
+            self.served.add(path)
+            return code if code and self._unchanged(path) else loader.source_to_code(self.sources[path], path)
+
+        setattr(SourceFileLoader, "get_code", get_code)
+        sys.meta_path.insert(sys.meta_path.index(PathFinder), self)
+
+    def find_spec(self, name: str, *_: Any) -> ModuleSpec | None:
+        """Finds a module where it was, even if it has been moved or deleted."""
+        path = self.paths.get(name)
+        if path not in self.sources:
+            return None
+        return spec_from_file_location(name, path, loader=SourceFileLoader(name, path))
+
+    def take_script(self, path: str) -> NoReturn:
+        """Python reads a script by itself. But first it asks the hooks of paths, in case that is a folder or a zip."""
+        if os.path.abspath(path) != os.path.abspath(sys.argv[0]):
+            raise ImportError
+        sys.path_hooks.remove(self.take_script)
+        if not getattr(sys.flags, "safe_path", False):
+            sys.path.insert(0, self.first_folder)
+        script, main = self.paths["__main__"], vars(sys.modules["__main__"])
+        main.update(__file__=script, __cached__=None, __loader__=SourceFileLoader("__main__", script))
+        self.served.add(script)
+        try:
+            exec(compile(self.sources[script], script, "exec", dont_inherit=True), main)
+        except Exception:  # An ImportError would have Python run the file on the disk.
+            sys.excepthook(*sys.exc_info())
+        sys.exit(1)
+
+    def _unchanged(self, path: str) -> bool:
+        try:
+            with open(path, "rb") as file:
+                return file.read() == self.sources[path]
+        except OSError:
+            return False
+
+
+def _begin() -> None:
+    sys.path.remove(ARCHIVE)
+    pin = Pin()
+    if pin.command == sys.orig_argv:  # and this is no launcher that is written in Python
+        os.environ["PYTHONPATH"] = os.pathsep.join(
+            folder for folder in os.environ["PYTHONPATH"].split(os.pathsep) if folder != ARCHIVE
+        )
+        if not os.environ["PYTHONPATH"]:
+            del os.environ["PYTHONPATH"]
+        sys.modules[NAME] = sys.modules[__name__]
+        globals()["in_force"] = pin
+        pin.enforce()
+        if pin.paths.get("__main__") in pin.sources:
+            sys.path_hooks.insert(0, pin.take_script)
+    hidden = PathFinder.find_spec(__name__)
+    if hidden and hidden.loader:
+        module = sys.modules[__name__] = module_from_spec(hidden)
+        hidden.loader.exec_module(module)
+
+
+if __name__ == "sitecustomize":
+    _begin()

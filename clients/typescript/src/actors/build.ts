@@ -1,0 +1,116 @@
+// Which release a worker is: all the files that it has loaded, and those that its own name in a later import.
+// A node's first worker writes them into the pin, which the node gives to all later ones. See pinned.ts.
+
+import { createHash } from "node:crypto";
+import { closeSync, fstatSync, readFileSync, readSync, statSync, writeFileSync } from "node:fs";
+import { Session } from "node:inspector";
+import Module, { createRequire } from "node:module";
+import { basename, isAbsolute } from "node:path";
+import { fileURLToPath } from "node:url";
+
+import { Literal } from "./forms.js";
+import { IN_FORCE, PIN_FILE, PIN_VARIABLE, PRELOAD } from "./pinned.js";
+
+interface Pin {
+  preload: string;
+  command: string;
+  main: string | undefined;
+  /** The files that had not been loaded yet. */
+  late: string[];
+  /** By path. Native modules have no source. */
+  sources: Record<string, string>;
+  digests: Record<string, string>;
+}
+
+/** The hello's fields. */
+export interface Build {
+  code: Literal;
+  pin?: typeof PIN_VARIABLE;
+}
+
+export function identify(): Build {
+  const { size, ctimeMs } = fstatSync(PIN_FILE);
+  const build = size ? { code: checkPin(size, ctimeMs) } : writePin();
+  closeSync(PIN_FILE);
+  return build;
+}
+
+function writePin(): Build {
+  const main = process.argv[1] && resolve(process.argv[1], process.argv[1]);
+  const command = process.argv.map((word) => basename(word)).join();
+  const pin: Pin = { preload: PRELOAD, command, main, late: [], sources: {}, digests: {} };
+  const files = loadedFiles();
+  for (const file of files) {
+    const content = readFileSync(file);
+    pin.digests[file] = digestOf(content);
+    if (file.endsWith(".node")) continue;
+    pin.sources[file] = content.toString();
+    for (const other of installed(file) ? [] : importedBy(file, pin.sources[file])) {
+      if (!files.has(other)) pin.late.push(other);
+      files.add(other);
+    }
+  }
+  writeFileSync(PIN_FILE, JSON.stringify(pin));
+  return { code: codeOf(Object.values(pin.digests)), pin: PIN_VARIABLE };
+}
+
+/** Returns the pin's code if that is what has been loaded. A command may have kept the pin from coming into force. */
+function checkPin(size: number, launchedMs: number): Literal {
+  const text = Buffer.alloc(size);
+  readSync(PIN_FILE, text, 0, size, 0);
+  const pin = JSON.parse(text.toString()) as Pin;
+  const served = (globalThis as Record<symbol, Map<string, string> | undefined>)[Symbol.for(IN_FORCE)];
+  const files = new Set([...loadedFiles(served), ...pin.late.filter((file) => served?.has(file) || isFile(file))]);
+  const extra = [...files].filter((file) => !(file in pin.digests));
+  const missing = Object.keys(pin.digests).filter((file) => !files.has(file));
+  // A library that imports in the background may be further than it was in the first worker, or less far.
+  if (!extra.length || !missing.length) {
+    for (const file of extra.filter(installed)) files.delete(file);
+    for (const file of missing.filter(installed)) files.add(file);
+  }
+  const asPinned = (file: string) => served?.has(file) || missing.includes(file);
+  return codeOf([...files].map((file) => (asPinned(file) ? pin.digests[file]! : digestAsLoaded(file, launchedMs))));
+}
+
+/** Is empty for a file that has been written since the launch: nobody knows what of it was loaded. */
+function digestAsLoaded(file: string, launchedMs: number): string {
+  const digest = digestOf(readFileSync(file));
+  const { ctimeMs } = statSync(file);
+  return launchedMs < ctimeMs && ctimeMs <= Date.now() + 1 ? "" : digest;
+}
+
+/** Node.js lists only what `require` has loaded. Its debugger knows the rest. */
+function loadedFiles(served?: Map<string, string>): Set<string> {
+  const names = Object.keys((Module as unknown as { _cache: object })._cache);
+  const session = new Session();
+  session.connect();
+  session.on("Debugger.scriptParsed", ({ params: { url } }) => {
+    names.push(url.startsWith("file:///") ? fileURLToPath(url) : url);
+  });
+  session.post("Debugger.enable");
+  session.disconnect();
+  return new Set(names.filter((name) => served?.has(name) || isFile(name)));
+}
+
+/** Finds the files that a source names in `import`, `import()` or `require()`, and runs nothing. */
+function importedBy(file: string, source: string): string[] {
+  const imports = source.matchAll(/\b(?:from|import|require)\s*\(?\s*["'](\.\.?\/[^"'\n]+)["']/g);
+  return [...imports].flatMap(([, name]) => resolve(name!, file) ?? []);
+}
+
+function resolve(name: string, from: string): string | undefined {
+  try {
+    return createRequire(from).resolve(name);
+  } catch {
+    return undefined; // it may stand in a comment
+  }
+}
+
+const installed = (file: string): boolean => file.includes("/node_modules/");
+const isFile = (name: string): boolean => isAbsolute(name) && !!statSync(name, { throwIfNoEntry: false })?.isFile();
+const digestOf = (content: Buffer): string => createHash("sha256").update(content).digest("hex");
+
+/** Leaves out the paths, which may differ from node to node. */
+function codeOf(digests: string[]): Literal {
+  return new Literal(String(createHash("sha256").update(digests.sort().join()).digest().readBigUInt64BE()));
+}

@@ -1,0 +1,221 @@
+package workers_test
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/keelhaul/keelhaul/internal/worker"
+	"github.com/keelhaul/keelhaul/test/cluster"
+	"github.com/keelhaul/keelhaul/test/cluster/clustertest"
+	"github.com/keelhaul/keelhaul/test/must"
+)
+
+// program is in three files, each with a price. Its actor adds up the first two, and its provider all three.
+// The last is imported only by the provider, as it runs.
+type program struct {
+	name, command string
+	files         [3]string
+	texts         [3]string
+}
+
+const pythonApp = `
+from keelhaul import actors as kh
+from pydantic import BaseModel
+import rates
+
+class Fee(BaseModel):
+    cents: int = 0
+
+shop, bank = kh.Actor("shop", Fee), kh.Service("bank", Fee, Fee)
+
+@bank.provide()
+def debit(key: str, fee: Fee) -> Fee:
+    from extras import late
+    return Fee(cents=fee.cents + PRICE + rates.CENTS + late.CENTS)
+
+@shop.on_answer("paid")
+def paid(t: kh.Turn[Fee], m: Fee, answer: kh.Answer[Fee]) -> None:
+    t.state.cents = answer.reply.cents
+
+@shop.on("buy")
+def buy(t: kh.Turn[Fee], m: Fee) -> None:
+    t.call(bank, Fee(cents=PRICE + rates.CENTS), then=paid(m))
+
+if __name__ == "__main__":
+    kh.serve(shop, bank)
+`
+
+const nodeApp = `
+const Fee = z.object({ cents: z.int().default(0) });
+const [shop, bank] = [kh.actor("shop", Fee), kh.service("bank", Fee, Fee)];
+bank.provide(async (_, fee) => ({ cents: fee.cents + PRICE + rates.cents + (await late()).cents }));
+const paid = shop.onAnswer("paid", { body: Fee, answer: Fee }, (t, _, answer) => void (t.state = answer.reply));
+shop.on("buy", { body: Fee }, (t, m) => t.call(bank, { cents: PRICE + rates.cents }, { then: paid(m) }));
+kh.serve(shop, bank);
+`
+
+var programs = []program{
+	{"a script", "python3 app.py", pythonFiles, pythonTexts},
+	{"a module", "python3 -m app", pythonFiles, pythonTexts},
+	{"ES modules", "node app.mjs", [3]string{"app.mjs", "rates.mjs", "extras/late.mjs"}, [3]string{
+		`import * as kh from "keelhaul/actors"; import { z } from "zod"; import * as rates from "./rates.mjs";
+		const late = () => import("./extras/late.mjs");` + nodeApp,
+		"export const cents = PRICE;", "export const cents = PRICE;",
+	}},
+	{"CommonJS", "node app.cjs", [3]string{"app.cjs", "rates.json", "extras/late.cjs"}, [3]string{
+		`const rates = require("./rates.json"), late = () => require("./extras/late.cjs");
+		Promise.all([import("keelhaul/actors"), import("zod")]).then(([kh, { z }]) => {` + nodeApp + "});",
+		`{"cents": PRICE}`, "exports.cents = PRICE;",
+	}},
+}
+
+var (
+	pythonFiles = [3]string{"app.py", "rates.py", "extras/late.py"}
+	pythonTexts = [3]string{pythonApp, "CENTS = PRICE", "CENTS = PRICE"}
+)
+
+// install gives a folder from which the library can be imported, and what the command needs for that.
+func (p program) install(t *testing.T) (dir string, env []string) {
+	dir = t.TempDir()
+	if strings.HasPrefix(p.command, "python") {
+		_, env = clustertest.PythonActors(t)
+		return dir, env
+	}
+	library, env := clustertest.TypeScriptActors(t)
+	modules := filepath.Join(dir, "node_modules")
+	must.Do(t, os.Mkdir(modules, 0o700))
+	must.Do(t, os.Symlink(library, filepath.Join(modules, "keelhaul")))
+	must.Do(t, os.Symlink(filepath.Join(library, "node_modules/zod"), filepath.Join(modules, "zod")))
+	return dir, env
+}
+
+// write takes each file's price, which is 1 if it is empty.
+func (p program) write(t *testing.T, dir string, prices [3]string) {
+	must.Do(t, os.MkdirAll(filepath.Join(dir, "extras"), 0o700))
+	for i, name := range p.files {
+		text := strings.ReplaceAll(p.texts[i], "PRICE", cmp.Or(prices[i], "1"))
+		must.Do(t, os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600))
+	}
+}
+
+func TestABuildsNameCoversAllItsCodeAndNoPath(t *testing.T) {
+	t.Parallel()
+	for _, p := range programs {
+		dir, env := p.install(t)
+		buildOf := func(folder string, prices [3]string) uint64 {
+			folder = filepath.Join(dir, folder)
+			p.write(t, folder, prices)
+			line := fmt.Sprintf("cd '%s' && env '%s' %s", folder, strings.Join(env, "' '"), p.command)
+			pinned := must.Get(worker.Pin(t.Context(), line))
+			defer pinned.Close()
+			return pinned.Hello.Build()
+		}
+		first := buildOf("first", [3]string{})
+		if buildOf("elsewhere", [3]string{}) != first {
+			t.Errorf("%s: its folder changes its build", p.name)
+		}
+		for i, name := range p.files {
+			var prices [3]string
+			prices[i] = "10"
+			if buildOf(fmt.Sprint(i), prices) == first {
+				t.Errorf("%s: a change of %s leaves its build as it was", p.name, name)
+			}
+		}
+	}
+}
+
+// replaceWorkers kills all that a node has.
+func (m mixed) replaceWorkers() {
+	m.Nodes[0].Pause() // so that it starts none meanwhile
+	defer m.Nodes[0].Resume()
+	for _, pid := range offspringOf(m.Nodes[0].PID()) {
+		_ = syscall.Kill(pid, syscall.SIGKILL) // it may have ended with its parent
+		awaitEnd(m.t, fmt.Sprint(pid))
+	}
+}
+
+func (m mixed) buy(key string) (cents string) {
+	m.await("/v1/actors/shop/"+key+"/buy", "1", "{}", `"position":1`)
+	return m.await("/v1/actors/shop/"+key, "", "", `"cents":([1-9]\d*)`)
+}
+
+func TestANodeRunsItsOwnReleaseUntilItRestarts(t *testing.T) {
+	for _, p := range programs {
+		t.Run(p.name, func(t *testing.T) {
+			t.Parallel()
+			dir, env := p.install(t)
+			first, current, dear := filepath.Join(dir, "first"), filepath.Join(dir, "current"), [3]string{"10", "10", "10"}
+			p.write(t, first, [3]string{})
+			must.Do(t, os.Symlink(first, current))
+			m := startNode(t, fmt.Sprintf("cd '%s' && %s", current, p.command), env)
+			for _, deploy := range []struct {
+				name string
+				do   func()
+			}{
+				{"replaced", func() { p.write(t, first, dear) }},
+				{"half-written", func() { p.write(t, first, [3]string{"(", "(", "("}) }},
+				{"deleted", func() {
+					must.Do(t, os.Remove(filepath.Join(first, p.files[1])))
+					must.Do(t, os.Remove(filepath.Join(first, p.files[2])))
+				}},
+				{"relinked", func() {
+					p.write(t, filepath.Join(dir, "second"), dear)
+					must.Do(t, os.Remove(current))
+					must.Do(t, os.Symlink("second", current))
+				}},
+			} {
+				deploy.do()
+				m.replaceWorkers()
+				if cents := m.buy(deploy.name); cents != "5" {
+					t.Fatalf("with its files %s, it charged %q cents, and its release charges 5", deploy.name, cents)
+				}
+			}
+			m.Nodes[0].Kill()
+			must.Do(t, m.Nodes[0].Start())
+			if cents := m.buy("restarted"); cents != "50" {
+				t.Errorf("after its restart it charged %q cents, and the new release charges 50", cents)
+			}
+		})
+	}
+}
+
+func TestACommandThatShutsOutThePinRunsNoOtherRelease(t *testing.T) {
+	for _, p := range programs[1:3] {
+		t.Run(p.name, func(t *testing.T) {
+			t.Parallel()
+			dir, env := p.install(t)
+			p.write(t, dir, [3]string{})
+			m := startNode(t, fmt.Sprintf("cd '%s' && env NODE_OPTIONS= '%s' %s", dir, strings.Join(env, "' '"), p.command), nil)
+			p.write(t, dir, [3]string{1: "10"})
+			m.replaceWorkers()
+			m.await("/readyz", "", "", "code has changed")
+			p.write(t, dir, [3]string{})
+			if cents := m.buy("mended"); cents != "5" {
+				t.Errorf("it charged %q cents", cents)
+			}
+		})
+	}
+}
+
+func TestGosWorkersHaveTheSettingsThatTheirNodeStartedWith(t *testing.T) {
+	t.Parallel()
+	m, file := mixed{t: t}, filepath.Join(t.TempDir(), "node.yaml")
+	must.Do(t, os.WriteFile(file, []byte("vat-percent: 7"), 0o600))
+	m.Cluster = clustertest.Start(t, cluster.Config{
+		Program: clustertest.Build(t, "test/workers/taxed"), Nodes: 1, Args: []string{"--config", file, "--always-in-workers"},
+	})
+	for i, next := range []string{"vat-percent: 19", "a-later-setting: 1"} {
+		must.Do(t, os.WriteFile(file, []byte(next), 0o600))
+		m.replaceWorkers()
+		path := fmt.Sprint("/v1/actors/invoice/", i)
+		m.await(path+"/issue", "1", `{"Cents": 100}`, `"position":1`)
+		if cents := m.await(path, "", "", `"Cents":(\d+)`); cents != "107" {
+			t.Errorf("with %q in the file, it has saved %s", next, cents)
+		}
+	}
+}
