@@ -240,6 +240,14 @@ groups:
           description: '`keelhaul doctor` says what holds it up.'
           runbook_url: https://github.com/keelhaul/keelhaul/blob/main/docs/monitoring.md#keelhaularchivebehind
 
+      - alert: KeelhaulLeaseRunsDown
+        expr: min by (job) (keelhaul_archive_lease_overdue_seconds and keelhaul_archive_cut_interval_seconds > 0) > 70
+        labels: {severity: critical}
+        annotations:
+          summary: A primary that has a standby cannot write to its archive, and stops three minutes after it last did.
+          description: '`keelhaul doctor` says why, and how to go on without the standby.'
+          runbook_url: https://github.com/keelhaul/keelhaul/blob/main/docs/monitoring.md#keelhaulleaserunsdown
+
       - alert: KeelhaulStandbyBehind
         expr: max by (job) (keelhaul_standby_lag_seconds) > 60
         for: 2m

@@ -274,3 +274,18 @@ tests:
       - expr: count by (job, alertname) (ALERTS{alertstate="firing"})
         eval_time: 40m
         exp_samples: [{labels: '{job="ill",alertname="KeelhaulStandbyBehind"}', value: 1}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'keelhaul_archive_lease_overdue_seconds{job="ill",instance="n1"}', values: "0 60 120"}
+      - {series: 'keelhaul_archive_cut_interval_seconds{job="ill",instance="n1"}', values: "1x2"}
+      - {series: 'keelhaul_archive_lease_overdue_seconds{job="ill",instance="joining"}', values: "0x2"}
+      - {series: 'keelhaul_archive_cut_interval_seconds{job="ill",instance="joining"}', values: "0x2"}
+      - {series: 'keelhaul_archive_lease_overdue_seconds{job="well",instance="n1"}', values: "0x2"}
+      - {series: 'keelhaul_archive_cut_interval_seconds{job="well",instance="n1"}', values: "1x2"}
+      - {series: 'keelhaul_archive_lease_overdue_seconds{job="well",instance="cut-off"}', values: "180x2"}
+      - {series: 'keelhaul_archive_cut_interval_seconds{job="well",instance="cut-off"}', values: "1x2"}
+    promql_expr_test:
+      - expr: count by (job, alertname) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples: [{labels: '{job="ill",alertname="KeelhaulLeaseRunsDown"}', value: 1}]

@@ -8,6 +8,7 @@
 //	pruned/      how far back the archive still reaches
 //	marks/       by which a node knows that it sees the place that the others do
 //	standby      by which a standby asks the cluster to agree to it
+//	stopped/     by which a standby learns that the cluster which it has sealed off works no more
 //
 // Only records count. Each is created under the next number, which one writer wins, and only after all that it
 // names is stored. So a writer may die, or be replaced without knowing it, at any moment, and leave only litter.

@@ -156,11 +156,16 @@ type Seal struct {
 	ReleaseCalls bool `json:"release_calls,omitempty"`
 }
 
+// Repeated returns a record that follows this one, and adds nothing.
+func (r *Record) Repeated(now time.Time) *Record {
+	next := *r
+	next.Number, next.Previous, next.Time, next.Segments = r.Number+1, r.Digest, now.UTC(), nil
+	return &next
+}
+
 // Sealed returns the record that follows this one, and has a seal.
 func (r *Record) Sealed(seal *Seal, now time.Time) *Record {
-	next := *r
-	next.Number, next.Previous, next.Time = r.Number+1, r.Digest, now.UTC()
-	next.Segments, next.Trouble = nil, ""
-	next.Seal, next.Seals = seal, append(slices.Clone(r.Seals), next.Number)
-	return &next
+	next := r.Repeated(now)
+	next.Trouble, next.Seal, next.Seals = "", seal, append(slices.Clone(r.Seals), next.Number)
+	return next
 }

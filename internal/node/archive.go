@@ -26,6 +26,7 @@ func newArchiveAgent(l *life) *shipping.Agent {
 		Env: l.cfg.Env, Self: l.self.ID, Transport: l.transport, Disk: l.disk, Queue: l.queue,
 		Table: l.directory.Table, Changed: l.directory.Changed, Configure: l.directory.SetArchiving, Origin: originOf,
 		OpenStore: l.cfg.openStore, Alive: aliveIn(l), Now: agreedTime(l), Mark: l.host.Mark,
+		InMajority: l.members.InMajority, LeaseSpell: l.members.LeaseSpell,
 	})
 }
 
@@ -58,7 +59,8 @@ func agreedTime(l *life) func() time.Time {
 
 const (
 	standbyReason  = "the cluster is a standby, and serves only after `keelhaul promote`"
-	unsealedReason = "it hosts nothing until it has seen in the archive that no standby was promoted while it was down"
+	unsealedReason = "it hosts nothing until its cluster has written to the archive, which shows that no standby was " +
+		"promoted; see `keelhaul doctor`"
 )
 
 // closedReason says why a cluster that is in order takes no requests, if it does not.

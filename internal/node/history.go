@@ -18,7 +18,8 @@ func (l *life) rewound() {
 // hostAboveFloor hosts a shard until the lead ends. It fences again whenever a recovery has
 // raised the floor of the tokens, since a shard that was not restarted may keep its leader.
 func (l *life) hostAboveFloor(lead *replication.Lead) {
-	for raised := true; raised; {
+	// The store may have begun the lead by what it knew before a pause.
+	for raised := l.archive.AwaitLeave(lead.Context()); raised; {
 		ctx, end := context.WithCancel(lead.Context())
 		floor, hosted := l.directory.TokenFloor(), make(chan struct{})
 		go func() {

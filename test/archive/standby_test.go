@@ -59,17 +59,11 @@ func (s *story) foundStandby(nodes int, delay time.Duration, prepare func(*memcl
 func (s *story) standby(nodes int, delay time.Duration, prepare func(*memcluster.Node)) *story {
 	s.t.Helper()
 	s.cut()
-	fences := func() (sum float64) {
-		for _, n := range s.primaries() {
-			sum += gauge(n, "keelhaul_host_fences_total")
-		}
-		return sum
-	}
-	before := fences()
+	before := s.fences()
 	w := s.foundStandby(nodes, delay, prepare)
 	s.cut()
-	if !s.cut().Followed || fences() != before {
-		s.t.Fatalf("the standby is %+v, and its primary has had %v more fences", w.status(), fences()-before)
+	if !s.cut().Followed || s.fences() != before {
+		s.t.Fatalf("the standby is %+v, and its primary has had %v more fences", w.status(), s.fences()-before)
 	}
 	time.Sleep(time.Second)
 	return w
@@ -243,8 +237,8 @@ func TestAStandbyFollowsAForcedRecovery(t *testing.T) {
 		s.charge(2 * time.Second)
 		w.wantAt(s.cut())
 
-		// These fences are in no cut.
-		s.bucket.Set(membucket.Weather{SilentToWrites: true})
+		// These fences are in no cut that the standby has.
+		w.bucket.Show(s.bucket.Clone())
 		var last, first api.Ack
 		for range 3 {
 			s.Nodes[0].Kill()

@@ -11,7 +11,8 @@
 // No turn waits for any of it. If the store is away, the logs are kept for as long as the disks
 // have room. A shard whose log could not be kept begins a new generation, with a new base.
 //
-// draft.go has the recorder's decisions, and shipper.go a node's part. sentry.go stops a cluster that has a successor.
+// draft.go has the recorder's decisions, and shipper.go a node's part. sentry.go stops a cluster that may have a
+// successor, and renewer.go keeps up the lease without which it does.
 package shipping
 
 import (
@@ -58,6 +59,9 @@ type Config struct {
 	Configure func(context.Context, api.Archiving) error
 	Origin    func(*placement.Table) api.Origin
 	Alive     func(ident.Node) bool
+	// InMajority and LeaseSpell are those of the majority lease.
+	InMajority func() bool
+	LeaseSpell func() uint64
 	// Now is the time of day that most nodes agree with.
 	Now func() time.Time
 	// Mark moves a shard that this node hosts into a backup epoch.
@@ -71,6 +75,8 @@ type Agent struct {
 	keeper  keeper
 	shipper *shipper
 	news    *newsboard
+	lease   *lease
+	renewer *renewer
 	sentry  *sentry
 
 	ctx     context.Context
@@ -86,8 +92,10 @@ func New(c Config) *Agent {
 	a.shipper = &shipper{
 		Config: c, bases: newBases(c), busy: make(chan struct{}, 1), leads: map[ident.Shard]*replication.Lead{},
 	}
-	a.sentry = &sentry{Config: c, place: a.place, call: a.call}
-	a.sentry.warning.Interval = time.Minute
+	a.lease = &lease{Config: c}
+	a.renewer = &renewer{Config: c, lease: a.lease, place: a.place, call: a.call, news: make(chan struct{}, 1)}
+	a.renewer.warning.Interval = time.Minute
+	a.sentry = &sentry{Config: c, place: a.place, lease: a.lease}
 	a.ctx, a.stop = context.WithCancel(context.Background())
 	c.Transport.HandleCall(transport.KindArchive, a.handle)
 	a.registerMetrics()
@@ -113,27 +121,44 @@ func (a *Agent) settings() api.Archiving {
 // Archived is for [replication.Config].
 func (a *Agent) Archived(shard ident.Shard) uint64 { return a.keeper.archived(a.settings(), shard) }
 
-// Watch looks out for a seal until ctx ends.
-func (a *Agent) Watch(ctx context.Context) { a.sentry.run(ctx) }
+// Watch keeps the lease up, and looks out for a seal, until ctx ends.
+func (a *Agent) Watch(ctx context.Context) {
+	var all sync.WaitGroup
+	all.Go(func() { a.renewer.keepBorrowing(ctx) })
+	all.Go(func() { a.renewer.keepWriting(ctx) })
+	a.sentry.run(ctx)
+	all.Wait()
+}
 
-// MayHost is false while the archive has a seal, or may have got one while this node was down.
-func (a *Agent) MayHost() bool { return a.sentry.mayHost(a.settings()) }
+// MayHost is false while a successor may be at work.
+func (a *Agent) MayHost() bool { return a.sentry.mayHost(a.cfg.Table()) }
+
+// AwaitLeave waits until the node may host. It reports false at the end of ctx.
+func (a *Agent) AwaitLeave(ctx context.Context) bool {
+	for !a.MayHost() {
+		if !wake.After(ctx, lookAgainSoon) {
+			return false
+		}
+	}
+	return true
+}
 
 // Successor is the standby that has sealed the archive, if one is known to have.
 func (a *Agent) Successor() string { return a.sentry.successor(a.settings()) }
 
 // Report is nil if there is no archive.
 func (a *Agent) Report() *api.ArchiveReport {
-	if !a.settings().On() {
-		return nil
+	r := a.news.report(a.cfg.Now())
+	if r != nil && needsLease(a.cfg.Table()) {
+		a.renewer.report(r)
 	}
-	return a.news.report(a.cfg.Now())
+	return r
 }
 
 // Lead does what the leader of a group owes the archive, until the lead is over.
 func (a *Agent) Lead(l *replication.Lead) {
 	if l.Descriptor().Shard == ident.Directory {
-		r := &recorder{Config: a.cfg, lead: l, place: a.place, news: a.news, call: a.call}
+		r := &recorder{Config: a.cfg, lead: l, place: a.place, lease: a.lease, news: a.news, call: a.call}
 		r.run(l.Context())
 		return
 	}
@@ -157,7 +182,7 @@ func (a *Agent) Start(ctx context.Context, asked api.StartArchive) (api.Archivin
 		return next, api.Errorf(api.CodeConflict, "an archive needs cluster version %d, and this is at %d; "+
 			"upgrade every node", journal.ArchiveVersion, t.ClusterVersion)
 	}
-	if err := cmp.Or(a.sentry.refusal(t.Archive), t.Archive.MayBecome(next.Place)); err != nil {
+	if err := cmp.Or(a.sentry.refusal(t), t.Archive.MayBecome(next.Place)); err != nil {
 		return next, err
 	}
 	if err := a.prepare(ctx, next, t); err != nil {
@@ -187,7 +212,7 @@ func (a *Agent) Stop(ctx context.Context, asked api.StopArchive) (api.Archiving,
 	if t.ClusterVersion < journal.ArchiveVersion {
 		return api.Archiving{}, nil
 	}
-	if err := a.sentry.mayStop(t.Archive, asked); err != nil {
+	if err := a.sentry.mayStop(t, asked); err != nil {
 		return api.Archiving{}, err
 	}
 	return t.Archive, a.cfg.Configure(ctx, api.Archiving{})
@@ -239,7 +264,7 @@ func (a *Agent) callSelf(ctx context.Context, payload []byte) ([]byte, error) {
 	}
 }
 
-func (a *Agent) handle(_ ident.Node, payload []byte, reply func([]byte)) {
+func (a *Agent) handle(from ident.Node, payload []byte, reply func([]byte)) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.ctx.Err() != nil {
@@ -250,7 +275,7 @@ func (a *Agent) handle(_ ident.Node, payload []byte, reply func([]byte)) {
 		var done answer
 		err := json.Unmarshal(payload, &ask)
 		if err == nil {
-			done, err = a.serve(ask)
+			done, err = a.serve(from, ask)
 		}
 		if err != nil {
 			done = answer{Trouble: err.Error()}
@@ -262,13 +287,13 @@ func (a *Agent) handle(_ ident.Node, payload []byte, reply func([]byte)) {
 
 var errOtherSettings = errors.New("its table has other settings")
 
-func (a *Agent) serve(ask request) (answer, error) {
+func (a *Agent) serve(from ident.Node, ask request) (answer, error) {
 	settings := a.settings()
 	if settings.Mark != ask.Mark || !settings.On() || ask.Followed && !settings.Followed {
 		return answer{}, errOtherSettings
 	}
 	if ask.AsksLeave {
-		return answer{MayHost: a.sentry.mayHost(settings)}, nil
+		return a.leave(settings), nil
 	}
 	if len(ask.Orders) > 0 {
 		ctx, cancel := context.WithTimeout(a.ctx, shipTimeout)
@@ -280,7 +305,8 @@ func (a *Agent) serve(ask request) (answer, error) {
 		return a.shipper.ship(ctx, there, ask), nil
 	}
 	if n := ask.News; n != nil {
-		a.sentry.foundNoSeal(settings)
+		a.sentry.heardAt.Store(new(time.Now()))
+		a.renewer.heard(from)
 		a.keeper.hear(settings, n.Shipped)
 		if n.HasCut {
 			a.news.noteCut(time.Duration(n.CutAgeMs) * time.Millisecond)
@@ -297,6 +323,14 @@ func (a *Agent) serve(ask request) (answer, error) {
 	return answer{Standings: standings}, nil
 }
 
+// leave passes on only a lease that the node has. One whose table knows of no standby may host without.
+func (a *Agent) leave(settings api.Archiving) answer {
+	if age := a.lease.age(settings); age < archive.Lease && a.MayHost() {
+		return answer{LeaseAge: &age, MayHost: true}
+	}
+	return answer{Stopped: settings.Successor != "" && len(a.shipper.leading()) == 0}
+}
+
 func (a *Agent) registerMetrics() {
 	gauge := func(name, help string, read func(*api.ArchiveReport) int64) {
 		promauto.With(a.cfg.Env.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 {
@@ -308,4 +342,12 @@ func (a *Agent) registerMetrics() {
 		func(r *api.ArchiveReport) int64 { return r.CutAgeMs })
 	gauge("keelhaul_archive_cut_interval_seconds", "The archive's --cut-every; 0 if there is no archive.",
 		func(r *api.ArchiveReport) int64 { return r.CutEveryMs })
+	gauge("keelhaul_archive_lease_overdue_seconds",
+		"How much is used up of a lease that is not being renewed; 0 while it is, or if the cluster has no standby.",
+		func(r *api.ArchiveReport) int64 {
+			if r.Lease == nil || !r.Lease.RunsDown {
+				return 0
+			}
+			return archive.Lease.Milliseconds() - r.Lease.LeftMs
+		})
 }

@@ -1,6 +1,8 @@
 package shipping
 
 import (
+	"time"
+
 	"github.com/keelhaul/keelhaul/internal/archive"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/replication"
@@ -14,7 +16,7 @@ type request struct {
 	Followed bool `json:",omitempty"`
 
 	News *news `json:",omitempty"`
-	// AsksLeave comes from any node that has just started, and cannot reach the archive: see [sentry].
+	// AsksLeave comes from any node, and asks for the answer's MayHost, LeaseAge and Stopped.
 	AsksLeave bool `json:",omitempty"`
 
 	// Without news or orders, each shard that the node leads is to enter Epoch, and say how it stands. Zero only asks.
@@ -37,7 +39,12 @@ type answer struct {
 	Segments  []archive.Segment
 	Results   []result
 	Trouble   string
-	MayHost   bool `json:",omitempty"`
+
+	// LeaseAge is set if the node has a [lease]. Nodes of cluster version 13 go by MayHost, and give only that.
+	LeaseAge *time.Duration `json:",omitempty"`
+	MayHost  bool           `json:",omitempty"`
+	// Stopped says that the node has a successor in its table, and leads no shard.
+	Stopped bool `json:",omitempty"`
 }
 
 // standing is a shard as its leader has it, after a majority has confirmed that it leads.

@@ -15,7 +15,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/base/wake"
-	"github.com/keelhaul/keelhaul/internal/cluster/placement"
 	"github.com/keelhaul/keelhaul/internal/journal"
 	"github.com/keelhaul/keelhaul/internal/replication"
 )
@@ -40,6 +39,7 @@ type recorder struct {
 	Config
 	lead  *replication.Lead
 	place *place
+	lease *lease
 	news  *newsboard
 	call  func(context.Context, ident.Node, request) (answer, error)
 
@@ -68,6 +68,8 @@ func (r *recorder) run(ctx context.Context) {
 				pause = min(pause, time.Second)
 			}
 			next = time.After(pause - time.Since(began))
+		} else if settings.Successor != "" && r.confirmSeal(ctx, settings) != nil {
+			next = time.After(lookAgain)
 		}
 		r.await(ctx, settings, changed, next)
 	}
@@ -112,7 +114,28 @@ func (r *recorder) round(ctx context.Context, settings api.Archiving) (trouble s
 	return r.last.Trouble
 }
 
-// heedStandby agrees to one that has asked. The nodes have just heard of a record, so none of them stops to look.
+// confirmSeal notes that the cluster has stopped, if every member says so. The successor must otherwise outlast the lease.
+func (r *recorder) confirmSeal(ctx context.Context, settings api.Archiving) error {
+	asks := map[ident.Node]request{}
+	for _, m := range r.Table().Members {
+		asks[m.ID] = request{Mark: settings.Mark, AsksLeave: true}
+	}
+	answers := r.callAll(ctx, asks, mostPatience)
+	for range asks {
+		if a := <-answers; !a.Stopped {
+			return fmt.Errorf("node %v may still host", a.node)
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	a, err := r.place.open(ctx, settings)
+	if err != nil {
+		return err
+	}
+	return a.NoteStopped(ctx, settings.Successor)
+}
+
+// heedStandby agrees to one that has asked. The nodes have just heard of a record, so each has a lease.
 func (r *recorder) heedStandby(ctx context.Context, a *archive.Archive, settings api.Archiving) {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
@@ -123,19 +146,17 @@ func (r *recorder) heedStandby(ctx context.Context, a *archive.Archive, settings
 }
 
 // resume finds the newest record, unless it is known.
-func (r *recorder) resume(ctx context.Context, settings api.Archiving) (*archive.Archive, error) {
+func (r *recorder) resume(ctx context.Context, settings api.Archiving) (a *archive.Archive, err error) {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
-	a, err := r.place.open(ctx, settings)
-	if err != nil {
-		return nil, err
-	}
-	if r.last == nil {
-		if r.last, err = lastOf(ctx, a, r.Table()); err != nil {
-			return nil, err
-		}
+	if r.last != nil {
+		a, err = r.place.open(ctx, settings)
+	} else if a, r.last, err = r.place.newest(ctx, r.Table()); err == nil {
 		r.lastAt, r.origin = time.Now(), api.Origin{}
 		r.announce(r.lead.Context())
+	}
+	if err != nil {
+		return nil, err
 	}
 	if r.last.Number > 0 && time.Since(r.lookedAt) > lookForPruningEvery {
 		r.lookedAt = time.Now()
@@ -144,36 +165,6 @@ func (r *recorder) resume(ctx context.Context, settings api.Archiving) (*archive
 		}
 	}
 	return a, nil
-}
-
-// lastOf returns the newest record, or an empty one, if it is for the table's cluster to go on from there.
-func lastOf(ctx context.Context, a *archive.Archive, t *placement.Table) (*archive.Record, error) {
-	const advice = "start an archive in a new place"
-	givenUp := slices.Concat(t.Descent.Ancestors, t.Descent.Rivals)
-	last, err := a.Newest(ctx)
-	switch {
-	case errors.Is(err, archive.ErrEmpty):
-		return new(archive.Record), nil
-	case errors.Is(err, archive.ErrDamaged):
-		return nil, fmt.Errorf("%w; %s", err, advice)
-	case err != nil:
-		return nil, err
-	case last.Seal != nil:
-		return nil, fmt.Errorf("the archive has been handed over to cluster %v", last.Seal.Successor)
-	case last.Cluster != t.Cluster:
-		return nil, fmt.Errorf("the place has the archive of cluster %v, and this is %v; %s",
-			last.Cluster, t.Cluster, advice)
-	case last.History != t.History && !slices.Contains(givenUp, last.History):
-		return nil, fmt.Errorf("the archive has gone on in history %v, which a recovery has founded "+
-			"without these nodes; stop them, or stop that history and then %s", last.History, advice)
-	}
-	// Writers take some seconds to notice that, and their last records name what is gone.
-	if err := a.Sees(ctx, last.Mark); errors.Is(err, archive.ErrNoMark) {
-		return nil, errors.New("the place has only the remains of a deleted archive; delete those too, or " + advice)
-	} else if err != nil {
-		return nil, err
-	}
-	return last, nil
 }
 
 func (r *recorder) record(ctx context.Context, a *archive.Archive, settings api.Archiving) error {
@@ -210,9 +201,11 @@ func (r *recorder) record(ctx context.Context, a *archive.Archive, settings api.
 			return err
 		}
 	}
+	began := r.lease.now(settings)
 	if err := a.Append(ctx, &d.Record); err != nil {
 		return err
 	}
+	r.lease.renew(began, 0)
 	r.last, r.lastAt, r.origin = &d.Record, time.Now(), origin
 	r.announce(r.lead.Context())
 	return nil

@@ -2,16 +2,11 @@ package shipping
 
 import (
 	"context"
-	"errors"
-	"slices"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/keelhaul/keelhaul/internal/archive"
 	"github.com/keelhaul/keelhaul/internal/base/api"
-	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/base/wake"
 	"github.com/keelhaul/keelhaul/internal/cluster/placement"
 )
@@ -23,70 +18,62 @@ const (
 	lookAgain, lookAgainSoon = 500 * time.Millisecond, 100 * time.Millisecond
 	// A look gets twice the time of the last, within these bounds.
 	leastLook, mostLook = time.Second, storeTimeout
-	// peersAsked is how many nodes it asks after each failure.
-	peersAsked = 5
 )
 
-// sentry keeps a node from hosting once a standby has sealed the archive. Both clusters would
+// sentry keeps a node from hosting once a standby may have sealed the archive. Both clusters would
 // otherwise fire the same timers, and make the same calls. It does nothing until the cluster has agreed
 // to have a standby, before which none can be promoted.
 //
-//   - A node that starts hosts nothing until it has found no seal. If it cannot reach the archive, it takes the word
-//     of a peer that may host. So a region that returns stays silent, and yet a bucket's outage stops no deploy.
-//   - A node that runs looks whenever the recorder falls silent, which a seal makes it do.
+//   - A node hosts only while it has a [lease]. So a region that returns or wakes stays silent,
+//     and one that has lost the archive falls silent in time.
+//   - A node looks for a seal whenever the recorder falls silent, which a seal makes it do.
 //   - A node that finds a seal puts that in the table, so that it holds for all nodes, and without the archive.
-//
-// A running cluster that cannot reach the archive goes on working. That is why a promotion needs an operator's word.
 type sentry struct {
 	Config
 	place *place
-	call  func(context.Context, ident.Node, request) (answer, error)
+	lease *lease
 
 	// Only run uses these.
-	archive  *archive.Archive
-	tail     *archive.Tail
-	patience time.Duration
-	warning  rate.Sometimes
+	archive *archive.Archive
+	tail    *archive.Tail
 
-	unsealed atomic.Pointer[finding] // the last time that there was no seal
-	sealed   atomic.Pointer[finding]
+	heardAt atomic.Pointer[time.Time] // of a record
+	sealed  atomic.Pointer[seal]
 }
 
-// finding is about the archive that was started at one time.
-type finding struct {
+// seal is one of the archive that was started at one time.
+type seal struct {
 	started   int64
-	at        time.Time
 	successor string
 }
 
-func (f *finding) isOf(settings api.Archiving) bool {
-	return f != nil && f.started == settings.StartedMs
-}
-
 func (s *sentry) successor(settings api.Archiving) string {
-	if f := s.sealed.Load(); f.isOf(settings) {
-		return f.successor
+	if found := s.sealed.Load(); found != nil && found.started == settings.StartedMs {
+		return found.successor
 	}
 	return settings.Successor
 }
 
-func (s *sentry) mayHost(settings api.Archiving) bool {
-	switch {
-	case !settings.Followed:
-		return true
-	case s.successor(settings) != "":
-		return false
-	}
-	return s.unsealed.Load().isOf(settings)
-}
+// stopped reports whether the table says that the cluster is to host nothing, whatever the archive has from now on.
+func stopped(t *placement.Table) bool { return t.Archive.Successor != "" }
 
-func (s *sentry) foundNoSeal(settings api.Archiving) {
-	s.unsealed.Store(&finding{started: settings.StartedMs, at: time.Now()})
+func needsLease(t *placement.Table) bool { return t.Archive.Followed && !stopped(t) }
+
+func (s *sentry) mayHost(t *placement.Table) bool {
+	switch {
+	case t == nil:
+		return true
+	case stopped(t) || s.successor(t.Archive) != "":
+		return false
+	case !t.Archive.Followed:
+		return true
+	}
+	return s.lease.holds(t.Archive)
 }
 
 // refusal is for the orders that a cluster with a successor does not take.
-func (s *sentry) refusal(settings api.Archiving) error {
-	if successor := s.successor(settings); successor != "" {
+func (s *sentry) refusal(t *placement.Table) error {
+	if successor := s.successor(t.Archive); successor != "" {
 		return api.Errorf(api.CodeConflict, "cluster %s has been promoted in place of this one; to have this one work "+
 			"beside it all the same, run `keelhaul archive stop --revive`", successor)
 	}
@@ -94,51 +81,35 @@ func (s *sentry) refusal(settings api.Archiving) error {
 }
 
 // mayStop guards the end of the archive, which is the end of the sentry's watch too.
-func (s *sentry) mayStop(settings api.Archiving, asked api.StopArchive) error {
-	switch err := s.refusal(settings); {
+func (s *sentry) mayStop(t *placement.Table, asked api.StopArchive) error {
+	switch settings, err := t.Archive, s.refusal(t); {
 	case asked.Revive:
 		return nil
 	case err != nil:
 		return err
 	case settings.Followed && !asked.NoStandby:
 		return api.Errorf(api.CodeConflict, "this cluster has had a standby, and without its archive would go on "+
-			"working beside one that is promoted; see that none has been, empty their nodes, and add --no-standby")
+			"working beside one that is promoted; see that none has been, empty the standbys' nodes, and add "+
+			"--no-standby")
 	}
 	return nil
 }
 
 func (s *sentry) run(ctx context.Context) {
-	for ctx.Err() == nil {
-		changed, t := s.Changed(), s.Table()
-		if t == nil || !t.Archive.Followed || t.Archive.Successor != "" {
-			select {
-			case <-changed:
-			case <-ctx.Done():
-			}
-			continue
+	for patience := leastLook; ; wake.After(ctx, lookAgain) {
+		t := awaitTable(ctx, s.Config, needsLease)
+		if t == nil {
+			return
 		}
-		last := s.unsealed.Load()
-		if !s.sealed.Load().isOf(t.Archive) && (!last.isOf(t.Archive) || time.Since(last.at) >= quietFor) {
-			err := s.lookInTime(ctx, t)
-			if err != nil && !s.mayHost(t.Archive) {
-				s.askPeers(ctx, t, err)
-			}
+		settings, heardAt := t.Archive, s.heardAt.Load()
+		if s.successor(settings) == "" && (heardAt == nil || time.Since(*heardAt) >= quietFor) {
+			// The lease covers a look that fails, and the renewer reports the archive's trouble.
+			_ = inTime(ctx, &patience, func(ctx context.Context) error { return s.look(ctx, t) })
 		}
-		s.pause(ctx, t.Archive)
+		if settings.Successor = s.successor(settings); settings.Successor != "" {
+			_ = s.Configure(ctx, settings) // it is repeated until the table has it
+		}
 	}
-}
-
-// lookInTime gives the archive little time at first, so that one which hangs does not keep the peers from being asked.
-func (s *sentry) lookInTime(ctx context.Context, t *placement.Table) error {
-	patience := max(s.patience, leastLook)
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	began := time.Now()
-	err := s.look(ctx, t)
-	if err == nil || ctx.Err() != nil {
-		s.patience = min(2*time.Since(began), mostLook)
-	}
-	return err
 }
 
 func (s *sentry) look(ctx context.Context, t *placement.Table) error {
@@ -150,54 +121,37 @@ func (s *sentry) look(ctx context.Context, t *placement.Table) error {
 		s.archive, s.tail = a, a.Tail()
 	}
 	newest, err := s.tail.Newest(ctx)
-	switch {
-	case errors.Is(err, archive.ErrEmpty), err == nil && (newest.Seal == nil || newest.Cluster != t.Cluster):
-		s.foundNoSeal(t.Archive)
-	case err != nil:
-		return err
-	default:
-		s.sealed.Store(&finding{started: t.Archive.StartedMs, successor: newest.Seal.Successor.String()})
+	if err == nil && newest.Seal != nil && newest.Cluster == t.Cluster {
+		s.sealed.Store(&seal{t.Archive.StartedMs, newest.Seal.Successor.String()})
 		s.Env.Log.Error("a standby has been promoted in place of this cluster, which hosts nothing from now on",
 			"successor", newest.Seal.Successor)
 	}
-	return nil
+	return err
 }
 
-// pause first puts a seal that this node has found in the table.
-func (s *sentry) pause(ctx context.Context, settings api.Archiving) {
-	if settings.Successor = s.successor(settings); settings.Successor != "" {
-		_ = s.Configure(ctx, settings) // it is repeated until the table has it
-	}
-	if s.mayHost(settings) || settings.Successor != "" {
-		wake.After(ctx, lookAgain)
-	} else {
-		wake.After(ctx, lookAgainSoon)
-	}
-}
-
-func (s *sentry) askPeers(ctx context.Context, t *placement.Table, why error) {
-	peers := slices.DeleteFunc(slices.Clone(t.Members), func(m placement.Member) bool {
-		return m.ID == s.Self || !s.Alive(m.ID)
-	})
-	s.Env.Rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
-	peers = peers[:min(len(peers), peersAsked)]
-	ctx, cancel := context.WithTimeout(ctx, leastLook)
+// inTime gives the archive little time at first, so that a request which hangs does not hold up the next for long.
+func inTime(ctx context.Context, patience *time.Duration, ask func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, *patience)
 	defer cancel()
-	leave := make(chan bool, len(peers))
-	for _, m := range peers {
-		go func() {
-			a, err := s.call(ctx, m.ID, request{Mark: t.Archive.Mark, AsksLeave: true})
-			leave <- err == nil && a.MayHost
-		}()
+	began := time.Now()
+	err := ask(ctx)
+	if err == nil || ctx.Err() != nil {
+		*patience = min(max(2*time.Since(began), leastLook), mostLook)
 	}
-	for range peers {
-		if <-leave {
-			s.foundNoSeal(t.Archive)
-			return
+	return err
+}
+
+// awaitTable returns the table once it passes a test, or nil at the end of ctx.
+func awaitTable(ctx context.Context, c Config, passes func(*placement.Table) bool) *placement.Table {
+	for ctx.Err() == nil {
+		changed, t := c.Changed(), c.Table()
+		if t != nil && passes(t) {
+			return t
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
 		}
 	}
-	s.warning.Do(func() {
-		s.Env.Log.Warn("this node hosts nothing until it has seen that no standby was promoted while it was down; "+
-			"mend its access to the archive, or see `keelhaul archive stop --help`", "why", why)
-	})
+	return nil
 }

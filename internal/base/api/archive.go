@@ -105,6 +105,16 @@ type ArchiveReport struct {
 	// The directory's leader says why its latest round made no cut, and how old the oldest data in the place is.
 	Trouble     string `json:"trouble,omitempty"`
 	OldestAgeMs int64  `json:"oldest_age_ms,omitempty"`
+	// Lease is set if the cluster has a standby.
+	Lease *ArchiveLease `json:"lease,omitempty"`
+}
+
+// ArchiveLease is how much longer a node may host, unless its cluster writes to the archive.
+type ArchiveLease struct {
+	LeftMs int64 `json:"left_ms"`
+	// RunsDown says that a renewal is overdue, and Trouble why the node's own try has failed.
+	RunsDown bool   `json:"runs_down,omitempty"`
+	Trouble  string `json:"trouble,omitempty"`
 }
 
 // LostEffect is an erasure or a call that an archive has from after a cut, and that a restore of the cut forgets.

@@ -23,6 +23,9 @@ func archiveFindings(reports map[string]*api.Report) (found []api.Finding) {
 		} else if r.HasCut && (!all.HasCut || r.CutAgeMs < all.CutAgeMs) {
 			all.HasCut, all.CutAgeMs = true, r.CutAgeMs
 		}
+		if r.Lease != nil && (all.Lease == nil || r.Lease.LeftMs > all.Lease.LeftMs) {
+			all.Lease = r.Lease
+		}
 		all.Trouble, all.OldestAgeMs = cmp.Or(all.Trouble, r.Trouble), max(all.OldestAgeMs, r.OldestAgeMs)
 	}
 	if all == nil {
@@ -33,6 +36,9 @@ func archiveFindings(reports map[string]*api.Report) (found []api.Finding) {
 	}
 	if all.Successor != "" {
 		return nil
+	}
+	if all.Lease != nil && all.Lease.RunsDown {
+		found = append(found, leaseFinding(*all))
 	}
 	why := "The directory's leader makes the cuts, and has given no reason."
 	if all.Trouble != "" {
@@ -60,10 +66,26 @@ func archiveFindings(reports map[string]*api.Report) (found []api.Finding) {
 	return found
 }
 
+func leaseFinding(r api.ArchiveReport) api.Finding {
+	f := api.Finding{Check: "archive_lease", Severity: api.Critical}
+	f.Problem = "The cluster has a standby, and so hosts nothing until it has written to " + r.Place + "."
+	if left := time.Duration(r.Lease.LeftMs) * time.Millisecond; left > 0 {
+		f.Severity = api.Warning
+		f.Problem = fmt.Sprintf("The cluster has a standby, and so stops in %v unless it can write to %s.",
+			left.Round(time.Second), r.Place)
+	}
+	if why := cmp.Or(r.Lease.Trouble, r.Trouble); why != "" {
+		f.Advice = "The reason: " + why + ". "
+	}
+	f.Advice += "To go on without the standby, see that it has not been promoted, stop its nodes for good, and run " +
+		"`keelhaul archive stop --no-standby` here."
+	return f
+}
+
 // standbyLate is the lag at which a standby is no longer sure to be promoted within seconds.
 const standbyLate = time.Minute
 
-// closedFindings is for a standby, and for a cluster that one has replaced. Neither has hosts or takes sends,
+// closedFindings is for a standby, and for a cluster that its archive has stopped. Neither has hosts or takes sends,
 // so it puts what is so in place of those findings.
 func closedFindings(v *api.Vitals, found []api.Finding) []api.Finding {
 	c := v.Cluster
@@ -73,10 +95,16 @@ func closedFindings(v *api.Vitals, found []api.Finding) []api.Finding {
 			Problem: fmt.Sprintf("Cluster %s has been promoted in place of this one, which has stopped.", c.Successor),
 			Advice:  "Send the clients there. To use these machines again, empty their data folders.",
 		}}
-	} else if c.StandbyOf == "" {
+	}
+	closed := func(f api.Finding) bool { return f.Check == "archive_lease" && f.Severity == api.Critical }
+	if c.StandbyOf != "" || slices.ContainsFunc(found, closed) {
+		found = slices.DeleteFunc(found, func(f api.Finding) bool {
+			return f.Check == "hostless" || f.Check == "not_ready"
+		})
+	}
+	if c.StandbyOf == "" {
 		return found
 	}
-	found = slices.DeleteFunc(found, func(f api.Finding) bool { return f.Check == "hostless" || f.Check == "not_ready" })
 	var all api.StandbyReport
 	for _, name := range slices.Sorted(maps.Keys(v.Reports)) {
 		if r := v.Reports[name]; r != nil && r.Standby != nil {

@@ -1,0 +1,62 @@
+package shipping
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/keelhaul/keelhaul/internal/archive"
+	"github.com/keelhaul/keelhaul/internal/cluster/placement"
+)
+
+// errGone is for a cluster that has agreed to a standby. It has written records, and a seal may have gone with them.
+var errGone = errors.New("the place lacks this cluster's archive, so nothing shows whether a standby has been " +
+	"promoted; bring the place back, or if none has been, see `keelhaul archive stop --help`")
+
+// newest is [lastOf] the table's archive.
+func (p *place) newest(ctx context.Context, t *placement.Table) (*archive.Archive, *archive.Record, error) {
+	a, err := p.open(ctx, t.Archive)
+	if errors.Is(err, archive.ErrNoMark) && t.Archive.Followed {
+		return nil, nil, errGone
+	} else if err != nil {
+		return nil, nil, err
+	}
+	last, err := lastOf(ctx, a, t)
+	return a, last, err
+}
+
+// lastOf returns the newest record, or an empty one, if it is for the table's cluster to go on from there.
+// Every writer of a record passes here, and so does `archive start`.
+func lastOf(ctx context.Context, a *archive.Archive, t *placement.Table) (*archive.Record, error) {
+	const advice = "start an archive in a new place"
+	givenUp := slices.Concat(t.Descent.Ancestors, t.Descent.Rivals)
+	last, err := a.Newest(ctx)
+	switch {
+	case errors.Is(err, archive.ErrEmpty) && t.Archive.Followed:
+		return nil, errGone
+	case errors.Is(err, archive.ErrEmpty):
+		return new(archive.Record), nil
+	case errors.Is(err, archive.ErrDamaged):
+		return nil, fmt.Errorf("%w; %s", err, advice)
+	case err != nil:
+		return nil, err
+	case last.Seal != nil:
+		return nil, fmt.Errorf("the archive has been handed over to cluster %v", last.Seal.Successor)
+	case last.Cluster != t.Cluster:
+		return nil, fmt.Errorf("the place has the archive of cluster %v, and this is %v; %s",
+			last.Cluster, t.Cluster, advice)
+	case last.History != t.History && !slices.Contains(givenUp, last.History):
+		return nil, fmt.Errorf("the archive has gone on in history %v, which a recovery has founded "+
+			"without these nodes; stop them, or stop that history and then %s", last.History, advice)
+	}
+	// Writers take some seconds to notice that, and their last records name what is gone.
+	if err := a.Sees(ctx, last.Mark); errors.Is(err, archive.ErrNoMark) && t.Archive.Followed {
+		return nil, errGone
+	} else if errors.Is(err, archive.ErrNoMark) {
+		return nil, errors.New("the place has only the remains of a deleted archive; delete those too, or " + advice)
+	} else if err != nil {
+		return nil, err
+	}
+	return last, nil
+}
