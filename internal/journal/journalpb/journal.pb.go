@@ -136,6 +136,7 @@ const (
 	Doubt_KEY_MAY_DIFFER Doubt = 20
 	Doubt_OLD_NAME       Doubt = 21
 	Doubt_UNDATED_HOLD   Doubt = 22
+	Doubt_SUM_OF_BEATS   Doubt = 25 // from cluster version 14
 )
 
 // Enum value maps for Doubt.
@@ -152,6 +153,7 @@ var (
 		20: "KEY_MAY_DIFFER",
 		21: "OLD_NAME",
 		22: "UNDATED_HOLD",
+		25: "SUM_OF_BEATS",
 	}
 	Doubt_value = map[string]int32{
 		"NO_DOUBT":       0,
@@ -165,6 +167,7 @@ var (
 		"KEY_MAY_DIFFER": 20,
 		"OLD_NAME":       21,
 		"UNDATED_HOLD":   22,
+		"SUM_OF_BEATS":   25,
 	}
 )
 
@@ -2360,9 +2363,12 @@ type Record struct {
 	Erased   bool    `protobuf:"varint,15,opt,name=erased,proto3" json:"erased,omitempty"`    // and so without body, reason and the result's data
 	Erases   bool    `protobuf:"varint,175,opt,name=erases,proto3" json:"erases,omitempty"`   // this turn and all before it
 	// From cluster version 13.
-	Build         uint32 `protobuf:"fixed32,440,opt,name=build,proto3" json:"build,omitempty"`                           // the start of the digest of the host's executable
-	StoredBody    []byte `protobuf:"bytes,441,opt,name=stored_body,json=storedBody,proto3" json:"stored_body,omitempty"` // of refused mail: the body as it came, which its JSON may not give back
-	RedoOf        uint64 `protobuf:"varint,442,opt,name=redo_of,json=redoOf,proto3" json:"redo_of,omitempty"`            // the position of the refused turn whose message this one has applied
+	Build      uint32 `protobuf:"fixed32,440,opt,name=build,proto3" json:"build,omitempty"`                           // the start of the digest of the host's executable
+	StoredBody []byte `protobuf:"bytes,441,opt,name=stored_body,json=storedBody,proto3" json:"stored_body,omitempty"` // of refused mail: the body as it came, which its JSON may not give back
+	RedoOf     uint64 `protobuf:"varint,442,opt,name=redo_of,json=redoOf,proto3" json:"redo_of,omitempty"`            // the position of the refused turn whose message this one has applied
+	// From cluster version 14.
+	Retries       string `protobuf:"bytes,625,opt,name=retries,proto3" json:"retries,omitempty"`                       // the first id of the refused event that this message is of: see events.go
+	IfState       *bool  `protobuf:"varint,626,opt,name=if_state,json=ifState,proto3,oneof" json:"if_state,omitempty"` // of a refused send: whether it was only for an actor that has state
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2572,6 +2578,20 @@ func (x *Record) GetRedoOf() uint64 {
 	return 0
 }
 
+func (x *Record) GetRetries() string {
+	if x != nil {
+		return x.Retries
+	}
+	return ""
+}
+
+func (x *Record) GetIfState() bool {
+	if x != nil && x.IfState != nil {
+		return *x.IfState
+	}
+	return false
+}
+
 // Result is how a question or a call ended.
 type Result struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2640,6 +2660,7 @@ type Receipt struct {
 	Erases           bool                   `protobuf:"varint,176,opt,name=erases,proto3" json:"erases,omitempty"`                                         // its turn did; from cluster version 12
 	FingerprintRest  uint64                 `protobuf:"fixed64,8,opt,name=fingerprint_rest,json=fingerprintRest,proto3" json:"fingerprint_rest,omitempty"` // zero in a receipt of cluster version 2 or less
 	NoAnswer         bool                   `protobuf:"varint,9,opt,name=no_answer,json=noAnswer,proto3" json:"no_answer,omitempty"`                       // unused since cluster version 11
+	StandsFor        string                 `protobuf:"bytes,625,opt,name=stands_for,json=standsFor,proto3" json:"stands_for,omitempty"`                   // in a stand-in, the id of the turn that has applied its event; from cluster version 14
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -2756,6 +2777,13 @@ func (x *Receipt) GetNoAnswer() bool {
 		return x.NoAnswer
 	}
 	return false
+}
+
+func (x *Receipt) GetStandsFor() string {
+	if x != nil {
+		return x.StandsFor
+	}
+	return ""
 }
 
 // Count is the number of the last message from one actor to another.
@@ -3591,7 +3619,11 @@ type Call struct {
 	LastError      string `protobuf:"bytes,11,opt,name=last_error,json=lastError,proto3" json:"last_error,omitempty"`
 	FailingSinceMs int64  `protobuf:"varint,12,opt,name=failing_since_ms,json=failingSinceMs,proto3" json:"failing_since_ms,omitempty"`
 	// No further attempt may begin. This becomes the result, unless one that is under way is answered.
-	Stop          *Result `protobuf:"bytes,13,opt,name=stop,proto3" json:"stop,omitempty"`
+	Stop *Result `protobuf:"bytes,13,opt,name=stop,proto3" json:"stop,omitempty"`
+	// From cluster version 14.
+	Unbegun       bool  `protobuf:"varint,625,opt,name=unbegun,proto3" json:"unbegun,omitempty"`                           // it was made under its service's hold, and no attempt may begin while this is set
+	TimeLeftMs    int64 `protobuf:"varint,626,opt,name=time_left_ms,json=timeLeftMs,proto3" json:"time_left_ms,omitempty"` // in place of deadline_ms, while it is parked in doubt
+	ForSum        bool  `protobuf:"varint,627,opt,name=for_sum,json=forSum,proto3" json:"for_sum,omitempty"`               // made_held, and by a turn that had more beats than calls to its service
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3722,6 +3754,27 @@ func (x *Call) GetStop() *Result {
 		return x.Stop
 	}
 	return nil
+}
+
+func (x *Call) GetUnbegun() bool {
+	if x != nil {
+		return x.Unbegun
+	}
+	return false
+}
+
+func (x *Call) GetTimeLeftMs() int64 {
+	if x != nil {
+		return x.TimeLeftMs
+	}
+	return 0
+}
+
+func (x *Call) GetForSum() bool {
+	if x != nil {
+		return x.ForSum
+	}
+	return false
 }
 
 // Stuck is a parked message, or in brief a refused one.
@@ -5021,7 +5074,7 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x05cause\x18\x03 \x01(\tR\x05cause\x12\x14\n" +
 	"\x05waits\x18\x04 \x01(\bR\x05waits\"%\n" +
 	"\aErasure\x12\x1a\n" +
-	"\bposition\x18\x01 \x01(\x04R\bposition\"\x90\x05\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\"\xd9\x05\n" +
 	"\x06Record\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x04R\x05token\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x17\n" +
@@ -5049,10 +5102,13 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x05build\x18\xb8\x03 \x01(\aR\x05build\x12 \n" +
 	"\vstored_body\x18\xb9\x03 \x01(\fR\n" +
 	"storedBody\x12\x18\n" +
-	"\aredo_of\x18\xba\x03 \x01(\x04R\x06redoOf\"4\n" +
+	"\aredo_of\x18\xba\x03 \x01(\x04R\x06redoOf\x12\x19\n" +
+	"\aretries\x18\xf1\x04 \x01(\tR\aretries\x12\x1f\n" +
+	"\bif_state\x18\xf2\x04 \x01(\bH\x00R\aifState\x88\x01\x01B\v\n" +
+	"\t_if_state\"4\n" +
 	"\x06Result\x12\x16\n" +
 	"\x06ending\x18\x01 \x01(\rR\x06ending\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\xea\x02\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\x8a\x03\n" +
 	"\aReceipt\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05token\x18\x03 \x01(\x04R\x05token\x12 \n" +
@@ -5065,7 +5121,9 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x06erased\x18\xaf\x01 \x01(\bR\x06erased\x12\x17\n" +
 	"\x06erases\x18\xb0\x01 \x01(\bR\x06erases\x12)\n" +
 	"\x10fingerprint_rest\x18\b \x01(\x06R\x0ffingerprintRest\x12\x1b\n" +
-	"\tno_answer\x18\t \x01(\bR\bnoAnswer\"\xc2\x03\n" +
+	"\tno_answer\x18\t \x01(\bR\bnoAnswer\x12\x1e\n" +
+	"\n" +
+	"stands_for\x18\xf1\x04 \x01(\tR\tstandsFor\"\xc2\x03\n" +
 	"\x05Count\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x14\n" +
 	"\x05topic\x18\x04 \x01(\aR\x05topic\x12\x16\n" +
@@ -5148,7 +5206,7 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x06result\x18\v \x01(\v2\x18.keelhaul.journal.ResultR\x06result\x12*\n" +
 	"\x04call\x18Z \x01(\v2\x16.keelhaul.journal.CallR\x04call\x12\x1d\n" +
 	"\n" +
-	"bulk_apart\x18\x10 \x01(\bR\tbulkApart\"\xd0\x03\n" +
+	"bulk_apart\x18\x10 \x01(\bR\tbulkApart\"\xa8\x04\n" +
 	"\x04Call\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06global\x18\x02 \x01(\bR\x06global\x12\x17\n" +
@@ -5167,7 +5225,11 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\n" +
 	"last_error\x18\v \x01(\tR\tlastError\x12(\n" +
 	"\x10failing_since_ms\x18\f \x01(\x03R\x0efailingSinceMs\x12,\n" +
-	"\x04stop\x18\r \x01(\v2\x18.keelhaul.journal.ResultR\x04stop\"\xdc\x02\n" +
+	"\x04stop\x18\r \x01(\v2\x18.keelhaul.journal.ResultR\x04stop\x12\x19\n" +
+	"\aunbegun\x18\xf1\x04 \x01(\bR\aunbegun\x12!\n" +
+	"\ftime_left_ms\x18\xf2\x04 \x01(\x03R\n" +
+	"timeLeftMs\x12\x18\n" +
+	"\afor_sum\x18\xf3\x04 \x01(\bR\x06forSum\"\xdc\x02\n" +
 	"\x05Stuck\x120\n" +
 	"\x06record\x18\x01 \x01(\v2\x18.keelhaul.journal.RecordR\x06record\x12\x14\n" +
 	"\x05timer\x18\x02 \x01(\fR\x05timer\x12\x16\n" +
@@ -5293,7 +5355,7 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\aOutcome\x12\v\n" +
 	"\aAPPLIED\x10\x00\x12\v\n" +
 	"\aREFUSED\x10\x01\x12\v\n" +
-	"\aSKIPPED\x10\x02*\xbf\x01\n" +
+	"\aSKIPPED\x10\x02*\xd1\x01\n" +
 	"\x05Doubt\x12\f\n" +
 	"\bNO_DOUBT\x10\x00\x12\x0f\n" +
 	"\vLISTED_ROOT\x10\x01\x12\f\n" +
@@ -5307,7 +5369,8 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\fLOST_AT_BOTH\x10\a\x12\x12\n" +
 	"\x0eKEY_MAY_DIFFER\x10\x14\x12\f\n" +
 	"\bOLD_NAME\x10\x15\x12\x10\n" +
-	"\fUNDATED_HOLD\x10\x16B9Z7github.com/keelhaul/keelhaul/internal/journal/journalpbb\x06proto3"
+	"\fUNDATED_HOLD\x10\x16\x12\x10\n" +
+	"\fSUM_OF_BEATS\x10\x19B9Z7github.com/keelhaul/keelhaul/internal/journal/journalpbb\x06proto3"
 
 var (
 	file_internal_journal_journalpb_journal_proto_rawDescOnce sync.Once
@@ -5450,6 +5513,7 @@ func file_internal_journal_journalpb_journal_proto_init() {
 		return
 	}
 	file_internal_journal_journalpb_journal_proto_msgTypes[8].OneofWrappers = []any{}
+	file_internal_journal_journalpb_journal_proto_msgTypes[22].OneofWrappers = []any{}
 	file_internal_journal_journalpb_journal_proto_msgTypes[36].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -1941,6 +1941,27 @@ func (m *Record) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IfState != nil {
+		i--
+		if *m.IfState {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x27
+		i--
+		dAtA[i] = 0x90
+	}
+	if len(m.Retries) > 0 {
+		i -= len(m.Retries)
+		copy(dAtA[i:], m.Retries)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Retries)))
+		i--
+		dAtA[i] = 0x27
+		i--
+		dAtA[i] = 0x8a
+	}
 	if m.RedoOf != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RedoOf))
 		i--
@@ -2206,6 +2227,15 @@ func (m *Receipt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.StandsFor) > 0 {
+		i -= len(m.StandsFor)
+		copy(dAtA[i:], m.StandsFor)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.StandsFor)))
+		i--
+		dAtA[i] = 0x27
+		i--
+		dAtA[i] = 0x8a
 	}
 	if m.Erases {
 		i--
@@ -3088,6 +3118,37 @@ func (m *Call) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ForSum {
+		i--
+		if m.ForSum {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x27
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.TimeLeftMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeLeftMs))
+		i--
+		dAtA[i] = 0x27
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.Unbegun {
+		i--
+		if m.Unbegun {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x27
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.Doubtful {
 		i--
@@ -4947,6 +5008,13 @@ func (m *Record) SizeVT() (n int) {
 	if m.RedoOf != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RedoOf))
 	}
+	l = len(m.Retries)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IfState != nil {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5011,6 +5079,10 @@ func (m *Receipt) SizeVT() (n int) {
 	}
 	if m.Erases {
 		n += 3
+	}
+	l = len(m.StandsFor)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5371,6 +5443,15 @@ func (m *Call) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Doubtful {
+		n += 3
+	}
+	if m.Unbegun {
+		n += 3
+	}
+	if m.TimeLeftMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TimeLeftMs))
+	}
+	if m.ForSum {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -11266,6 +11347,59 @@ func (m *Record) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 625:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Retries", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Retries = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 626:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IfState", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.IfState = &b
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11647,6 +11781,38 @@ func (m *Receipt) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Erases = bool(v != 0)
+		case 625:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StandsFor", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StandsFor = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13977,6 +14143,65 @@ func (m *Call) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Doubtful = bool(v != 0)
+		case 625:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unbegun", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unbegun = bool(v != 0)
+		case 626:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeLeftMs", wireType)
+			}
+			m.TimeLeftMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimeLeftMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 627:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForSum", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ForSum = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
