@@ -124,7 +124,7 @@ func (x *resolver) unknown(f field, path string, marked bool) op {
 	noted.Unknown, noted.Marked = true, marked
 	lost := *noted
 	return func(d *decoder, _ unsafe.Pointer) {
-		if !d.skip(f.node) && !(marked && d.carries) {
+		if !d.skipLosesNothing(f.node) && !(marked && d.carries) {
 			lost.raise()
 		}
 	}

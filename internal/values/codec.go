@@ -237,6 +237,20 @@ func Compare(written, reader []byte) ([]Misfit, error) {
 	return r.forms[r.chosen[0]].misfits, nil
 }
 
+// Discards lists the paths at which a reader has [Dropped], and a writer has values. It takes their schemas.
+func Discards(written, reader []byte) []string {
+	w, err1 := parseSchema(written)
+	s, err2 := parseSchema(reader)
+	if err1 != nil || err2 != nil { // which [Compare] reports
+		return nil
+	}
+	r := s.reading(w)
+	if r.later { // so it reads none of them
+		return nil
+	}
+	return r.forms[r.chosen[0]].drops
+}
+
 // reading is how a reader's forms read one writer's values.
 type reading struct {
 	forms  []resolution
@@ -261,7 +275,7 @@ func (s schema) reading(writer schema) *reading {
 		r.forms[i].refuse("may have been converted already, from a type that has since changed or gone: keep every actor.Convert, and each struct within its old type as it was")
 	}
 	r.blind, r.grown = writer.blind, !s.forms[0].is(w)
-	if i := r.chosen[0]; i > 0 && !s.forms[i].is(w) && (!r.grown || r.forms[0].distance()[0] == 0 && !r.forms[0].drops && !writer.convertsFrom(s)) {
+	if i := r.chosen[0]; i > 0 && !s.forms[i].is(w) && (!r.grown || r.forms[0].distance()[0] == 0 && r.forms[0].drops == nil && !writer.convertsFrom(s)) {
 		r.folds = s.foldsAfter(writer, r.forms)
 	}
 	r.total = len(r.forms[r.chosen[0]].misfits) == 0 && !s.forms[r.chosen[0]].hasLeaves() && !w.has(kindWord)

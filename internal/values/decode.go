@@ -24,6 +24,8 @@ type decoder struct {
 	inert bool
 	// carries says that the marked fields which the reader lacks are not lost.
 	carries bool
+	// signs says that -0 is not blank.
+	signs bool
 	// notes says that lists are to be noted in reuse, which then needs the zones that have been made.
 	notes bool
 	reuse *Reuse
@@ -181,7 +183,8 @@ func (d *decoder) skip(w *node) (blank bool) {
 	case kindUint:
 		return d.uint(w) == 0
 	case kindFloat:
-		return d.float(w) == 0
+		f := d.float(w)
+		return f == 0 && !(d.signs && math.Signbit(f))
 	case kindText, kindDigits:
 		return len(d.bytes()) == 0
 	case kindRaw, kindBigFloat, kindAny:
@@ -224,6 +227,14 @@ func (d *decoder) skip(w *node) (blank bool) {
 		}
 	}
 	d.leave()
+	return blank
+}
+
+// skipLosesNothing passes over a value, and reports whether a reader that finds none there gets the very same.
+func (d *decoder) skipLosesNothing(w *node) bool {
+	d.signs = true
+	blank := d.skip(w)
+	d.signs = false
 	return blank
 }
 

@@ -40,8 +40,8 @@ type op func(d *decoder, p unsafe.Pointer)
 type resolution struct {
 	read    op
 	misfits []Misfit
-	gained  int  // how many fields the reader has and the writer had not
-	drops   bool // the reader discards something that the writer stored
+	gained  int      // how many fields the reader has and the writer had not
+	drops   []string // the paths of what the writer stored, and the reader discards
 	// retypesWord says that both have Go types, and that a word has another. No schema shows that.
 	retypesWord bool
 	// unsetEnums has the paths of those within the gained fields, if the reader has Go types.
@@ -110,7 +110,9 @@ const otherFields = "has other Go fields than when it was stored in the form %q:
 func (x *resolver) rule(w, r *node, path string) op {
 	switch {
 	case w.kind == kindDropped || r.kind == kindDropped:
-		x.drops = x.drops || w.kind != kindDropped
+		if w.kind != kindDropped {
+			x.drops = append(x.drops, path)
+		}
 		return func(d *decoder, _ unsafe.Pointer) { d.skip(w) }
 	case w.kind == kindPointer && r.kind == kindPointer:
 		elem := x.resolve(w.elem, r.elem, path)
@@ -408,6 +410,14 @@ func (x *resolver) number(w, r *node, path string) op {
 		return func(d *decoder, p unsafe.Pointer) { *(*float64)(p) = d.float(w) }
 	case same && w.kind == kindFloat:
 		return func(d *decoder, p unsafe.Pointer) { *(*float32)(p) = float32(d.float(w)) }
+	case w.kind == kindFloat && r.kind == kindFloat:
+		return func(d *decoder, p unsafe.Pointer) {
+			if f := d.float(w); f == 0 { // whose digits have no sign
+				r.at(p).SetFloat(f)
+			} else if !r.storeDigits(p, digitsOf(f, w.size)) {
+				unfit.raise()
+			}
+		}
 	case w.kind == kindInt && r.kind == kindInt:
 		return func(d *decoder, p unsafe.Pointer) {
 			if v := d.varint(); r.storeInt(p, v) != v {

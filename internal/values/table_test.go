@@ -479,3 +479,22 @@ func TestOmittedZeroBehindAnEmbeddedPointerIsNoValue(t *testing.T) {
 		c.check(t)
 	}
 }
+
+// No comparison by == tells the two zeros apart.
+func TestAZeroKeepsItsSign(t *testing.T) {
+	minus := math.Copysign(0, -1)
+	for _, c := range []change{
+		{"a lost field", two[int, float64]{1, minus}, of[int]{}, refused, waits},
+		{"a lost field that omits its zero", two[int, omitting[float32]]{1, omitting[float32]{float32(minus)}}, of[int]{}, refused, waits},
+		{"a lost array", two[int, [2]float64]{1, [2]float64{0, minus}}, of[int]{}, refused, waits},
+		{"a lost field that is 0", two[int, [2]float64]{V: 1}, of[int]{1}, refused, reads},
+	} {
+		c.check(t)
+	}
+	if got, err := load(t, save(t, of[float64]{minus}), of[float32]{}); err != nil || fmt.Sprint(got) != "{-0}" {
+		t.Errorf("a narrower float reads it as %v, %v", got, err)
+	}
+	if got, err := load(t, save(t, of[float32]{float32(minus)}), of[float64]{}); err != nil || fmt.Sprint(got) != "{-0}" {
+		t.Errorf("a wider float reads it as %v, %v", got, err)
+	}
+}

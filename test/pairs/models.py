@@ -377,12 +377,8 @@ def play(seed: int, tally: Counter[str]) -> None:
         for key, value in kept.items():
             for place in ("state", "item"):
                 got = read(new, key, place)
-                if got is not None or what in SOUND:  # -0.0 is a zero, which a release that lacks its field passes over
-                    expect(
-                        got and got.replace("-0.0", "0.0"),
-                        as_json(value).replace("-0.0", "0.0"),
-                        f"the {place}, rolled forward",
-                    )
+                if got is not None or what in SOUND:
+                    expect(got, as_json(value), f"the {place}, rolled forward")
 
 
 if __name__ == "__main__":

@@ -313,10 +313,9 @@ async function play(w: kh.World, old: Release, fresh: Release, what: string): Pr
   await w.deploy(old.actor);
   for (const [key, place, value] of saved) judge(await send(old, key, place), old, value, `the ${place}, rolled back`);
   await w.deploy(fresh.actor);
-  const unsigned = (json?: string) => json?.replaceAll("-0.0", "0"); // which a release that lacks its field passes over
   for (const [key, place, value] of saved) {
     const got = await send(fresh, key, place);
-    if (got !== undefined || sound) expect(unsigned(got), unsigned(write(value)), `the ${place}, rolled forward`);
+    if (got !== undefined || sound) expect(got, write(value), `the ${place}, rolled forward`);
   }
 }
 

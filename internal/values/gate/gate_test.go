@@ -27,7 +27,8 @@ type (
 		Cents int64
 		Note  actor.Dropped `json:",omitzero"`
 	}
-	none struct{}
+	renoted struct{ Cents, Note, Tax int64 }
+	none    struct{}
 )
 
 type box[V any] struct{ Is V }
@@ -108,6 +109,16 @@ func TestVerdicts(t *testing.T) {
 		{"a narrower number", history(state[cents]()), state[narrow](), "warned", "Is.Cents"},
 		{"a lost field", history(state[noted]()), state[cents](), "refused", `"Is.Note" is not in this release: to discard it, keep it as actor.Dropped`},
 		{"a dropped field", history(state[noted]()), state[unnote](), "admitted", ""},
+		{"a dropped name that returns", history(state[noted](), state[unnote]()), state[renoted](), "refused", `"Is.Note" is dropped by that build`},
+		{"a dropped name that returns in a message", history(message[unnote]()), message[renoted](), "refused", `"Is.Note" is dropped by that build`},
+		{"a dropped name that returns in an item", history(items[unnote]()), items[renoted](), "refused", `"Note" is dropped by that build`},
+		{"a dropped name that returns in a request", history(request[unnote]()), request[renoted](), "refused", `"Note" is dropped by that build`},
+		{"a dropped collection that returns", history(items[actor.Dropped]()), items[cents](), "refused", "it is dropped by that build"},
+		{"a dropped name that returns by a Migrate", history(state[unnote]()), state(migrate[unnote, renoted]()), "admitted", ""},
+		{"a dropped name that returns once that is retired", must.Get(history(state[unnote]()).Without(state[unnote]()[0].Name())), state[renoted](), "admitted", ""},
+		{"a rollback of a dropped field", history(state[noted](), state[unnote]()), state[noted](), "warned", `"Is.Note" is dropped by that build`},
+		{"a rollback to before a dropped name returned", history(state[unnote](), state[noted]()), state[unnote](), "warned", `"Is.Note" is dropped by this release`},
+		{"a restart with a dropped field", history(state[noted](), state[unnote]()), state[unnote](), "admitted", ""},
 		{"a rename", history(state[cents]()), state[amount](), "refused", "t/state/1@"},
 		{"a rename in a message", history(message[cents]()), message[amount](), "refused", "t/message/put@"},
 		{"a rename in an item", history(items[cents]()), items[amount](), "refused", "t/collection/c@"},

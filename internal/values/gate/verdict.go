@@ -78,7 +78,7 @@ func (r Record) judge(release Release, known func(Entry) bool) Verdict {
 		}
 		own, misfits := release.misfits(recorded)
 		if own != nil && own.Place == recorded.Place {
-			misfits = slices.Concat(misfits, r.leafMisfits(recorded, *own), r.meaningMisfits(recorded, *own))
+			misfits = slices.Concat(misfits, r.leafMisfits(recorded, *own), r.meaningMisfits(recorded, *own), r.discards(recorded, *own))
 			if own.Place.isShown() && !own.ReadOnly {
 				misfits = append(misfits, own.codec.Unshowable(recorded.Schema)...)
 			}
@@ -102,6 +102,25 @@ func (r Record) judge(release Release, known func(Entry) bool) Verdict {
 	}
 	v.Refusals = append(v.Refusals, r.clientProblems(release)...)
 	return v
+}
+
+// discards is for a name that a release stores after another has dropped it. That one discards whatever has the name,
+// whoever wrote it, and may run again at any time: in a rollback, or on the old nodes of a deploy. No read could notice.
+func (r Record) discards(recorded, own Entry) (misfits []values.Misfit) {
+	if own.ReadOnly {
+		return nil
+	}
+	for _, path := range values.Discards(own.Schema, recorded.Schema) {
+		misfits = append(misfits, values.Misfit{Path: path, Refused: true, Why: "is dropped by that build, " +
+			"which would erase what this release stores there: give it a name that was never dropped"})
+	}
+	if r.follows(recorded, own) {
+		for _, path := range values.Discards(recorded.Schema, own.Schema) {
+			misfits = append(misfits, values.Misfit{Path: path, Why: "is dropped by this release, " +
+				"which erases what that later build has stored there"})
+		}
+	}
+	return misfits
 }
 
 // leafMisfits is what only the types of leaves show, of a recorded schema and the release's own at that place.
