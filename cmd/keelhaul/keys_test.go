@@ -87,6 +87,7 @@ func TestAnEmptyTypeGrantsNothing(t *testing.T) {
 	dir := t.TempDir()
 	expect(t, "keys new "+dir, exitOK, "")
 	expect(t, "token add "+dir+" all --role send --type=", exitUsage, "--type is empty")
+	expect(t, "token add "+dir+" all --role send --expires-in 0s", exitUsage, "more than zero")
 	expect(t, "token add "+dir+" all --role send --type=shipment,", exitFailed, "cannot be empty")
 }
 

@@ -49,8 +49,8 @@ func addTokenCommand(term *terminal) *cobra.Command {
 				grant.Roles = append(grant.Roles, api.Role(role))
 			}
 			var expires time.Time
-			if life < 0 {
-				return usagef("--expires-in cannot be negative")
+			if cmd.Flags().Changed("expires-in") && life <= 0 {
+				return usagef("--expires-in must be more than zero; leave the flag out for a token that lasts until revoked")
 			} else if life > 0 {
 				expires = time.Now().Add(life)
 			}

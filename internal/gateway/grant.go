@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"fmt"
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
@@ -44,8 +45,15 @@ func (x *exchange) rejectForbidden(sends []*api.Send, results []api.Result) {
 	}
 }
 
-// withinGrant takes out of an error a first answer that may be to a message which the token cannot send.
+// withinGrant takes out of a send's error what the token may not see. That is the text of a handler's failure, which
+// may quote the state, and a first answer that may be to a message which the token cannot send.
 func (x *exchange) withinGrant(e *api.Error) *api.Error {
+	if e.Code == api.CodeHandlerFailed && !x.grant.Has(api.RoleRead) { // a token reads wherever it sends, or nowhere
+		told := *e
+		told.Detail = fmt.Sprintf("the handler failed, and the message is not applied; token %q cannot read the actor, "+
+			"so see the nodes' logs for why", x.grant.Name)
+		return &told
+	}
 	if e.First == nil || e.First.SameName || x.grant.Has(api.RoleSend) && len(x.grant.Messages) == 0 {
 		return e
 	}

@@ -43,6 +43,26 @@ func TestLimitsAreCheckedInsideAFrame(t *testing.T) {
 	}
 }
 
+func TestOnlyAReaderIsToldWhyAHandlerFailed(t *testing.T) {
+	const key = "fail:handler_failed"
+	send := api.Send{Type: "shipment", Key: key, Message: "payment", ID: "1", Body: []byte("{}")}
+	doors := [][]string{
+		{"POST /v1/actors/shipment/" + key + "/payment", "{}", api.HeaderID, "1"},
+		{"POST /v1/batch", `{"sends":[{"type":"shipment","key":"` + key + `","message":"payment","id":"1","body":{}}]}`},
+		{"POST /v1/batch", string(send.AppendFrame(api.BeginFrame(nil, 1))), "Content-Type", api.FrameType},
+	}
+	for _, roles := range [][]api.Role{{api.RoleSend}, {api.RoleSend, api.RoleErase}, {api.RoleSend, api.RoleRead}, {api.RoleAdmin}} {
+		g, _, keys := payerOf(t, "fail")
+		keys.now.Roles = roles
+		for _, door := range doors {
+			answer := call(g, door[0], door[1], door[2:]...).Body.String()
+			if !strings.Contains(answer, "handler_failed") || strings.Contains(answer, "as asked") != keys.now.Has(api.RoleRead) {
+				t.Errorf("%s with %s: %q", door[0], roles, answer)
+			}
+		}
+	}
+}
+
 // meanwhile is an empty reader that does something when it is read.
 type meanwhile func()
 

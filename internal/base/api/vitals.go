@@ -188,4 +188,5 @@ type Expiries struct {
 	CertificateMs   int64    `json:"certificate_ms,omitempty"`   // the end of api.crt, if the node has one
 	CertificateSoon bool     `json:"certificate_soon,omitempty"` // that is near, or past
 	Tokens          []string `json:"tokens,omitempty"`           // the names of those that end within 14 days
+	AnySite         bool     `json:"any_site,omitempty"`         // the cluster's keys are an earlier release's, which are for any host
 }

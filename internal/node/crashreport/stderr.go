@@ -161,16 +161,13 @@ func passOn(from io.ReadCloser, to *os.File) {
 	}
 }
 
-// reportStart is not tied to the start of a line, since a library may have left one unfinished.
-var reportStart = regexp.MustCompile(`fatal error: |panic: |runtime: |runtime stack:\n|SIG[A-Z0-9]+: |PC=0x|goroutine \d+ .*\[`)
-
 // reportCause finds a panic or a signal behind a library's words that look like the start of a report.
 var reportCause = regexp.MustCompile(`panic: |SIG[A-Z0-9]+: [^:\n]+\nPC=`)
 
 // splitReport divides the last bytes that a process wrote to descriptor 2 into what others wrote, and the start of Go's report.
 // A report that a kill has cut off before its stacks is in neither.
 func splitReport(text string) (others, report string) {
-	start := reportStart.FindStringIndex(text)
+	start := invoke.ReportStart.FindStringIndex(text)
 	if start == nil {
 		return text, ""
 	}

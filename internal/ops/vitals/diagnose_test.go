@@ -66,8 +66,9 @@ func TestEachAilmentHasItsFindingAndNoOther(t *testing.T) {
 		"certificate_expired": func(v *api.Vitals, r n3) {
 			v.TimeMs, r.Expiries = 10, api.Expiries{CertificateMs: 9, CertificateSoon: true}
 		},
-		"tokens_expire": func(v *api.Vitals, _ n3) { v.Reports["n1"].Expiries.Tokens = []string{"carrier"} },
-		"calls_held":    func(v *api.Vitals, _ n3) { v.Cluster.CallsHeld = "1" },
+		"keys_for_any_site": func(_ *api.Vitals, r n3) { r.Expiries.AnySite = true },
+		"tokens_expire":     func(v *api.Vitals, _ n3) { v.Reports["n1"].Expiries.Tokens = []string{"carrier"} },
+		"calls_held":        func(v *api.Vitals, _ n3) { v.Cluster.CallsHeld = "1" },
 
 		"calls_unsettled": func(v *api.Vitals, _ n3) { v.Cluster.CallsUnsettled = "1" },
 	} {

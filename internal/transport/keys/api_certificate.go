@@ -63,5 +63,10 @@ func (r *Ring) Expiries() (e api.Expiries) {
 		}
 	}
 	slices.Sort(e.Tokens)
+	e.AnySite = s.vouchesForAnySite()
 	return e
+}
+
+func (s *state) vouchesForAnySite() bool {
+	return slices.ContainsFunc(s.authorities, func(a authority) bool { return !a.isLimited() })
 }

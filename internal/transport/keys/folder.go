@@ -16,6 +16,7 @@
 package keys
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
@@ -95,14 +96,11 @@ func (f Folder) Fingerprint() (string, error) {
 // contents are the bytes of the files that a node reads.
 type contents struct{ cluster, tokens, apiCert, apiKey string }
 
-// read leaves out the API's own certificate.
+// read leaves out the API's own certificate. A file that it cannot read is empty, and the other is read all the same.
 func (f Folder) read(readFile func(string) ([]byte, error)) (contents, error) {
-	cluster, err := readFile(f.Path(ClusterFile))
-	if err != nil {
-		return contents{}, err
-	}
-	tokens, err := readFile(f.Path(TokensFile))
-	return contents{cluster: string(cluster), tokens: string(tokens)}, err
+	cluster, err1 := readFile(f.Path(ClusterFile))
+	tokens, err2 := readFile(f.Path(TokensFile))
+	return contents{cluster: string(cluster), tokens: string(tokens)}, cmp.Or(err1, err2)
 }
 
 // fingerprint leaves out the API's own certificate, which may differ by node.

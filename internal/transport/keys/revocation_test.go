@@ -39,3 +39,39 @@ func TestBugAppendedTokensAreIgnored(t *testing.T) {
 		t.Error("the second list was ignored")
 	}
 }
+
+func TestAKeyThatCannotBeReadHoldsBackNoRevocation(t *testing.T) {
+	for _, c := range []struct {
+		missing []string
+		revokes bool
+	}{{[]string{ClusterFile}, true}, {[]string{TokensFile}, false}, {[]string{ClusterFile, TokensFile}, false}} {
+		f, ring := create(t)
+		token := must.Get(ReadToken(f.Path(AdminTokenFile)))
+		must.Do(t, f.write(TokensFile, []byte("[]"), 0o600))
+		for _, file := range c.missing {
+			must.Do(t, os.Remove(f.Path(file)))
+		}
+		if err := ring.reread(); err == nil || !strings.Contains(err.Error(), c.missing[0]) {
+			t.Errorf("without %s, the error is %v", c.missing, err)
+		}
+		if revoked := ring.Grant(token) == nil; revoked != c.revokes {
+			t.Errorf("without %s, the token is revoked: %v", c.missing, revoked)
+		}
+	}
+}
+
+func TestKeysForAnySiteAreReportedUntilTheyAreReplaced(t *testing.T) {
+	f, _ := create(t)
+	must.Do(t, f.writeSecret(secret{Use: 1, Generations: []generation{must.Get(newGeneration(1, hostLimits{}))}}))
+	ring := must.Get(openAs(f))
+	for range Done {
+		if !ring.Expiries().AnySite {
+			t.Error("they are not reported")
+		}
+		must.Get(f.RotateIf(takenBy(ring), "internal"))
+		must.Do(t, ring.reread())
+	}
+	if ring.Expiries().AnySite {
+		t.Error("they are still reported")
+	}
+}

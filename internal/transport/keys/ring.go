@@ -87,10 +87,10 @@ func (r *Ring) Follow(ctx context.Context) {
 
 func (r *Ring) reread() error {
 	c, err := r.folder.read(r.readFile)
-	if err != nil {
+	old := r.state.Load()
+	if err != nil && old == nil {
 		return err
 	}
-	old := r.state.Load()
 	var unusable error
 	if c.apiCert, c.apiKey, unusable = r.readCertificate(old); unusable != nil {
 		unusable = fmt.Errorf("%w: %w", errCertificate, unusable)
@@ -100,7 +100,10 @@ func (r *Ring) reread() error {
 		// Others renew these files, and a mistake there must not hold back a revocation.
 		c.apiCert, c.apiKey = old.apiCert, old.apiKey
 	}
-	if err = r.take(c); err != nil && old != nil && !cutShort(c.tokens) {
+	if err == nil {
+		err = r.take(c)
+	}
+	if err != nil && old != nil && !cutShort(c.tokens) {
 		err = errors.Join(err, r.withdraw(c.tokens))
 	}
 	return cmp.Or(err, unusable)
@@ -162,6 +165,10 @@ func (r *Ring) take(c contents) error {
 	r.state.Store(s)
 	if !same {
 		r.env.Log.Info("loaded the keys", "fingerprint", c.fingerprint(), "generations", len(s.authorities), "tokens", len(s.byDigest))
+		if s.vouchesForAnySite() {
+			r.env.Log.Warn("an earlier release made these keys, so whoever trusts ca.crt would take a node for any site; " +
+				"replace them with 'keelhaul keys rotate DIR --hosts ...'")
+		}
 	}
 	return nil
 }

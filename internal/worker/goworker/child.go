@@ -158,7 +158,7 @@ func (c *child) awaitStart(ctx context.Context) error {
 
 // startErr is for a child that has ended before it was ready.
 func (c *child) startErr() error {
-	return fmt.Errorf("%w: as it started, %s", ErrUnavailable, c.exit.Text)
+	return fmt.Errorf("%w: as it started, %s", ErrUnavailable, c.exit.ForLog)
 }
 
 // spoiled reports whether a call that ended with err may have done so through another's fault.

@@ -219,7 +219,7 @@ func (p *Pool) checkSound() error {
 		p.sound = true
 		return nil
 	case <-idle.ended:
-		return p.failToStart(fmt.Errorf("%w: with no call in it, %s", ErrUnavailable, idle.exit.Text))
+		return p.failToStart(fmt.Errorf("%w: with no call in it, %s", ErrUnavailable, idle.exit.ForLog))
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"path/filepath"
 	"reflect"
 	"strings"
 	"sync"
@@ -19,6 +20,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/host/invoke"
+	"github.com/keelhaul/keelhaul/test/must"
 )
 
 var hoard [][]byte
@@ -41,6 +43,15 @@ var program = invoke.Program{Types: app.Registry{"t": {Handlers: map[string]*app
 				return app.Output{}, err
 			}
 		}
+		return app.Output{}, nil
+	}},
+	"stray": {Run: func(app.Input) (app.Output, error) {
+		_, _ = os.Stderr.WriteString("panic: recovered\nchecking... ")
+		go panic("a card")
+		select {}
+	}},
+	"quit": {Run: func(app.Input) (app.Output, error) {
+		log.Fatal("for operators")
 		return app.Output{}, nil
 	}},
 	"block": {Run: func(app.Input) (app.Output, error) { select {} }},
@@ -88,7 +99,8 @@ func TestAChildThatEndsByItselfConvictsNoCall(t *testing.T) {
 	t.Setenv("PORT_TAKEN", "1")
 	pool := NewPool(Self(nil))
 	defer pool.Close()
-	if _, err := pool.Run(t.Context(), handler("block"), time.Minute); !errors.Is(err, ErrUnavailable) || !strings.Contains(err.Error(), "in use") {
+	if _, err := pool.Run(t.Context(), handler("block"), time.Minute); !errors.Is(err, ErrUnavailable) || !strings.Contains(err.Error(), "exit status 1") ||
+		strings.Contains(err.Error(), "in use") {
 		t.Errorf("got %v", err)
 	}
 }
@@ -381,11 +393,35 @@ func TestAProviderInAWorkerHasItsCallersContext(t *testing.T) {
 }
 
 func TestOnlyTheReportOfACrashIsKeptFromTheLog(t *testing.T) {
-	var log strings.Builder
-	last := relay(strings.NewReader("hello\npanic: secret\n"+strings.Repeat("goroutine\n", 10_000)), &log)
-	f := Crash("exit status 2", last)
-	if log.String() != "hello\n" || len(last) != maxLastWords || !strings.Contains(f.Text, "secret") || strings.Contains(f.ForLog, "secret") {
-		t.Errorf("logged %q and kept %d bytes: %q, %q", &log, len(last), f.Text, f.ForLog)
+	stacks := "\n\ngoroutine 1 [running]:\n" + strings.Repeat("main.f(secret)\n", 10_000)
+	for _, before := range []string{"", "hello\n", "hello... ", strings.Repeat("x", 4093), strings.Repeat("x", 9000)} {
+		for _, cause := range []string{"panic: secret", "SIGABRT: abort\nPC=0x1", "fatal error: deadlock", "runtime: out of memory"} {
+			var log strings.Builder
+			report := withholdReport(strings.NewReader(before+cause+stacks), &log)
+			f := Crash("exit status 2", report)
+			if strings.TrimSpace(log.String()) != strings.TrimSpace(before) || report != (cause + stacks)[:maxLastWords] ||
+				strings.Contains(f.Text, "secret") != strings.Contains(cause, "secret") || strings.Contains(f.ForLog, "secret") {
+				t.Errorf("%.20q, %q: logged %.40q and kept %d bytes: %q, %q", before, cause, &log, len(report), f.Text, f.ForLog)
+			}
+		}
+	}
+}
+
+func TestAChildsLogAndItsCrashesStayApart(t *testing.T) {
+	file, was := must.Get(os.Create(filepath.Join(t.TempDir(), "log"))), os.Stderr
+	os.Stderr = file
+	defer func() { os.Stderr = was }()
+	for message, parked := range map[string]string{"stray": "panic: a card", "quit": "for operators"} {
+		pool := NewPool(Self(nil))
+		_, err := pool.Run(t.Context(), handler(message), time.Minute)
+		pool.Close()
+		if f, ok := err.(*invoke.Failure); !ok || !strings.Contains(f.Stack, parked) || strings.Contains(f.Text, "operators") {
+			t.Errorf("%s: got %#v", message, err)
+		}
+	}
+	logged := string(must.Get(os.ReadFile(file.Name())))
+	if strings.Contains(logged, "a card") || !strings.Contains(logged, "panic: recovered\nchecking") || !strings.Contains(logged, "operators") {
+		t.Errorf("the log has %q", logged)
 	}
 }
 

@@ -3,6 +3,7 @@ package goworker
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -13,13 +14,11 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
-	"strings"
 	"syscall"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/keelhaul/keelhaul/internal/base/limits"
 	"github.com/keelhaul/keelhaul/internal/host/invoke"
 )
 
@@ -65,25 +64,28 @@ func startSelf(given []byte) (Process, error) {
 	childReads, requests, err1 := os.Pipe()
 	responses, childWrites, err2 := os.Pipe()
 	stderr, childPrints, err3 := os.Pipe()
-	defer closeAll(childReads, childWrites, childPrints)
+	log, childLogs, err4 := os.Pipe()
+	defer closeAll(childReads, childWrites, childPrints, childLogs)
 	cmd := &exec.Cmd{
 		Path: selfPath(), Args: os.Args, Env: append(os.Environ(), variable+"=1"),
 		Stdin: bytes.NewReader(given), Stdout: os.Stdout, Stderr: childPrints,
-		ExtraFiles: []*os.File{childReads, childWrites},
+		ExtraFiles: []*os.File{childReads, childWrites, childLogs},
 	}
-	err := errors.Join(err1, err2, err3)
+	err := errors.Join(err1, err2, err3, err4)
 	if err == nil {
 		err = cmd.Start()
 	}
 	if err != nil {
-		closeAll(requests, responses, stderr)
+		closeAll(requests, responses, stderr, log)
 		return nil, err
 	}
 	p := &osProcess{
 		Reader: bufio.NewReaderSize(responses, pipeBytes), Writer: requests, cmd: cmd,
-		pipes: []*os.File{requests, responses}, stderr: stderr, lastWords: make(chan string, 1),
+		pipes: []*os.File{requests, responses}, outputs: []*os.File{stderr, log},
+		report: make(chan string, 1), lastLine: make(chan string, 1),
 	}
-	go func() { p.lastWords <- relay(stderr, os.Stderr) }()
+	go func() { p.report <- withholdReport(stderr, os.Stderr) }()
+	go func() { p.lastLine <- relayLog(log, os.Stderr) }()
 	return p, nil
 }
 
@@ -96,10 +98,9 @@ func closeAll(files ...*os.File) {
 type osProcess struct {
 	io.Reader
 	io.Writer
-	cmd       *exec.Cmd
-	pipes     []*os.File
-	stderr    *os.File
-	lastWords chan string
+	cmd              *exec.Cmd
+	pipes, outputs   []*os.File
+	report, lastLine chan string
 }
 
 func (p *osProcess) Kill() {
@@ -108,59 +109,12 @@ func (p *osProcess) Kill() {
 }
 
 func (p *osProcess) Wait() *invoke.Failure {
-	_ = p.cmd.Wait() // ProcessState has the outcome
-	// A process that the child has started may keep the pipe open.
-	_ = p.stderr.SetReadDeadline(time.Now().Add(time.Second))
-	defer p.stderr.Close()
-	return Crash(p.cmd.ProcessState.String(), <-p.lastWords)
-}
-
-// maxLastWords is enough for the top of the goroutine that crashed, which Go prints first.
-const maxLastWords = limits.Crash / 2
-
-// relay passes on what a child prints, up to the report of a crash. It returns that
-// report or, if there is none, the last line, which may be from a log.Fatal.
-func relay(from io.Reader, to io.Writer) (lastWords string) {
-	for lines, crashed := bufio.NewReader(from), false; ; {
-		line, err := lines.ReadSlice('\n')
-		if !crashed && len(line) > 0 {
-			lastWords, crashed = "", hasPrefix(string(line), "fatal error: ", "panic: ", "runtime: ")
-		}
-		if !crashed {
-			_, _ = to.Write(line)
-		}
-		lastWords += string(line[:min(len(line), maxLastWords-len(lastWords))])
-		if err != nil && err != bufio.ErrBufferFull {
-			return lastWords
-		}
+	_ = p.cmd.Wait()                   // ProcessState has the outcome
+	for _, output := range p.outputs { // which a process that the child has started may keep open
+		_ = output.SetReadDeadline(time.Now().Add(time.Second))
 	}
-}
-
-func hasPrefix(s string, prefixes ...string) bool {
-	for _, prefix := range prefixes {
-		if strings.HasPrefix(s, prefix) {
-			return true
-		}
-	}
-	return false
-}
-
-// Crash describes the end of a process by its status, such as "exit status 2", and by
-// what it printed.
-func Crash(status, printed string) *invoke.Failure {
-	f := invoke.Failuref(invoke.Crashed, "it crashed its process (%s)", status)
-	for line := range strings.Lines(printed) {
-		if line = invoke.Brief(strings.TrimSpace(line)); strings.HasPrefix(line, "fatal error: ") { // Go's own words
-			f = invoke.Failuref(invoke.Crashed, "it crashed its process (%s)", line)
-			break
-		} else if !strings.HasPrefix(line, "runtime: ") {
-			f.Text = fmt.Sprintf("it crashed its process (%s, after printing %q)", status, line)
-			break
-		}
-	}
-	f.Killed = status == "signal: killed"
-	f.Stack = limits.Cut(status+"\n"+printed, limits.Crash)
-	return f
+	defer closeAll(p.outputs...)
+	return Crash(p.cmd.ProcessState.String(), cmp.Or(<-p.report, <-p.lastLine))
 }
 
 // Main is the whole life of a child that [Self] has started. It ends the process when
@@ -203,7 +157,7 @@ func limitHeap(base, limit int64) {
 	for range time.Tick(10 * time.Millisecond) {
 		if used := heapBytes() - base; used > limit || used > limit/4 && nearlyFull(container) {
 			stacks := make([]byte, maxLastWords)
-			fmt.Fprintf(os.Stderr, "%s %d MiB\n\n%s", overLimit, min(used, limit)>>20, stacks[:runtime.Stack(stacks, true)])
+			fmt.Fprintf(reports, "%s %d MiB\n\n%s", overLimit, min(used, limit)>>20, stacks[:runtime.Stack(stacks, true)])
 			os.Exit(2)
 		}
 	}
