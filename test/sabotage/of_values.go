@@ -30,7 +30,7 @@ var _ = guard([]safeguard{
 	{
 		name: "values: a field that the reader lacks",
 		file: "internal/values",
-		find: "if !d.skip(f.node) &&", put: "if !d.skip(f.node) && !BROKEN &&",
+		find: "if !d.skipLosesNothing(f.node) &&", put: "if !d.skipLosesNothing(f.node) && !BROKEN &&",
 		pkg: "test/roundtrip", test: "TestAddedFieldSurvivesAnUpgradeUnderLoad",
 		unseen: soundValues,
 	},
