@@ -101,7 +101,7 @@ func settle(cmd *cobra.Command) error {
 	case cmd.Name() != "serve", dev.IsChild(): // the nodes of "dev" are none of the cluster that the environment describes
 		return nil
 	case goworker.IsChild():
-		given, err := givenByNode()
+		given, err := commands.GivenByNode()
 		return cmp.Or(err, program.SettleAgain(cmd.Flags(), given.Settings))
 	}
 	return program.Settle(cmd.Flags())

@@ -208,7 +208,7 @@ func (n Node) Run(ctx context.Context) error {
 		e.KeepCrash = keepCrash
 	}
 	if n.Isolate && len(n.Types)+len(n.Services) > 0 {
-		launch = goworker.Self(workerStart{Manifest: running.Manifest, Settings: n.settings}.encode())
+		launch = goworker.Self(commands.GoWorkerStart{Manifest: running.Manifest, Settings: n.settings}.Encode())
 	}
 	if e.Generation, err = env.OpenGeneration(env.VMClock); e.Generation != nil {
 		e.Log.Info("the hypervisor will tell this node if its machine is restored from a snapshot")
@@ -231,7 +231,7 @@ func (n Node) Run(ctx context.Context) error {
 
 // serveAsWorker returns only if it cannot begin.
 func serveAsWorker(code commands.Program, e env.Env, memory int64) error {
-	given, err := givenByNode()
+	given, err := commands.GivenByNode()
 	if err != nil {
 		return err
 	}
