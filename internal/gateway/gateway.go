@@ -15,6 +15,7 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"net/url"
 	"sync/atomic"
 	"time"
 
@@ -163,5 +164,16 @@ func (g *Gateway) receive(x *exchange) (*route, error) {
 	if err == nil {
 		err = checkPath(x.r)
 	}
+	if err == nil && x.r.URL.RawQuery != "" && route.audience != senders { // no send reads its query, and a webhook's may be anything
+		err = checkQuery(x.r)
+	}
 	return route, err
+}
+
+// checkQuery comes before every [url.URL.Query], which would take a parameter that it cannot parse for one that is left out.
+func checkQuery(r *http.Request) error {
+	if _, err := url.ParseQuery(r.URL.RawQuery); err != nil {
+		return invalid("the query is malformed: %.100v", err)
+	}
+	return nil
 }

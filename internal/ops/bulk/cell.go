@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -29,6 +30,12 @@ var (
 	decimal = regexp.MustCompile(`^(?:\+|(-))?0*(\d+)?(\.\d+)?([eE][-+]?\d+)?$`)
 )
 
+// wordsForNothing are what databases, spreadsheets, pandas, R and scripts write where a value is missing.
+var wordsForNothing = []string{
+	"NULL", "null", "Null", "(null)", `\N`, "NA", "<NA>", "N/A", "n/a", "NaN", "nan", "NaT", "None", "nil", "<nil>", "undefined",
+	"#N/A", "#REF!", "#VALUE!", "#NAME?", "#NULL!", "#NUM!", "#DIV/0!", "#SPILL!", "#CALC!", "#ERROR!",
+}
+
 // name reads a key, or a part of an id.
 func (c cells) name(column, cell string) (string, error) {
 	cell, err := c.text(cell)
@@ -36,6 +43,9 @@ func (c cells) name(column, cell string) (string, error) {
 		return "", fmt.Errorf("%q is a number that a spreadsheet has rounded: export that column again, as text", cell)
 	} else if strings.ContainsAny(cell, ".,+") && floated.MatchString(cell) && lookUp(c.As, column) != "text" {
 		return "", fmt.Errorf("%.40q may be a whole number that was saved as a float, and would then count as another: save it as an integer, or use --as '%s=text' to take it as it stands", cell, column)
+	} else if slices.Contains(wordsForNothing, cell) && lookUp(c.As, column) != "text" {
+		return "", fmt.Errorf("%q may stand for a missing value, and all such rows would then count as one: "+
+			"fill it in, or use --as '%s=text' to take it as it stands", cell, column)
 	}
 	return cell, err
 }

@@ -145,6 +145,8 @@ func TestAFileIsReadAsItWasMeantOrRefused(t *testing.T) {
 		{text: "box,id,note,to.port\r\n\r\nk\"\r\nk,1,\"a\r\nb\nc\r\r\n.\",\"d\ne\r\nf\"\r\n", want: "line 3: it has a stray\n" + `k 1 {"note":"a\r\nb\nc\r\r\n.","to":{"port":"d\ne\r\nf"}}`, Dialect: Dialect{OneHeader: true}},
 		{text: "box,id,note\nbox,7,box\n", want: `box 7 {"note":"box"}`},
 		{text: "box,id,cents\nk,7.0,5\n1e+05,7,5\nk,7.5,5.0\n", want: "line 2: id: \"7.0\" may be\nline 3: box: \"1e+05\" may be\nk 7.5 {", Dialect: Dialect{OneHeader: true}},
+		{text: "box,id,cents\nk,NULL,5\nk,\\N,5\n#N/A,7,5\nk,NAB,5\n", want: "line 2: id: \"NULL\" may stand\nline 3: id: \"\\\\N\" may stand\nline 4: box: \"#N/A\" may stand\nk NAB {", Dialect: Dialect{OneHeader: true}},
+		{"box,id,cents\nk,NA,5\n", "k NA {", Dialect{As: map[string]string{"id": "text"}}},
 		{"box,id,cents\nk,7.0,5\n", "k 7.0 {", Dialect{As: map[string]string{"id": "text"}}},
 		{text: "box,id,kilos\nk,1,\"12,5\"\nk,2,1.234\nk,3,1.5\n", want: "k 1 {\"kilos\":12.5}\nline 3: kilos: \"1.234\" may\nline 4: kilos: \"1.5\" has another"},
 		{text: "box,id,kilos\nk,1,1.234\nk,2,1.5\nk,3,1.234\n", want: "line 2: kilos: \"1.234\" may\nk 2 {\nk 3 {\"kilos\":1.234}", Dialect: Dialect{OneHeader: true}},
