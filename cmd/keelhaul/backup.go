@@ -120,6 +120,9 @@ The new one holds its calls to services until "keelhaul calls release".
 		if err == nil && !target.ReleaseCalls {
 			fmt.Fprintln(term.log, heldNotice)
 		}
+		if err == nil {
+			noteHeldServices(ctx, conn, term.log)
+		}
 		return m, err
 	})
 	return cmd

@@ -130,6 +130,8 @@ func stateOfCall(call api.Call) string {
 		state = "held, EXPIRED"
 	case call.Held:
 		state = "held"
+	case call.Doubt != "":
+		state = "to be parked"
 	case call.LastError != "":
 		state = "failing"
 	}

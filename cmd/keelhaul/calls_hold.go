@@ -55,6 +55,24 @@ func writeServiceHold(w io.Writer, hold api.ServiceHold) {
 		printable(hold.Service), since)
 }
 
+// heldServices lists the holds that no restore, promotion or release of all calls ends.
+func heldServices(ctx context.Context, conn *connection) ([]api.ServiceHold, error) {
+	var page api.CallList
+	err := conn.insist(ctx, func(time.Time) error { return conn.get(ctx, "/v1/calls?failing=true", &page) })
+	return append([]api.ServiceHold{}, page.HeldServices...), err
+}
+
+// noteHeldServices is for a command that has opened a cluster, whose holds may be long forgotten.
+func noteHeldServices(ctx context.Context, conn *connection, log io.Writer) {
+	services, err := heldServices(ctx, conn)
+	if err != nil {
+		fmt.Fprintln(log, "See in `keelhaul status` whether single services are held.")
+	}
+	for _, hold := range services {
+		writeServiceHold(log, hold)
+	}
+}
+
 // releaseService ends the hold that is in force as it begins, and never a later one.
 func releaseService(ctx context.Context, conn *connection, term *terminal, service string) error {
 	var page api.CallList

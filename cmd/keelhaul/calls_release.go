@@ -68,8 +68,21 @@ With --service it ends the hold that "calls hold" has put on that service, and n
 			if seen != "" && !settled {
 				warnOfLateCalls(ctx, conn, term.log)
 			}
-			released := map[string]any{"held": false, "released": hold}
-			return term.print(released, func(w io.Writer) { fmt.Fprintln(w, "Calls are not held any more.") })
+			services, err := heldServices(ctx, conn)
+			if err != nil {
+				return fmt.Errorf("the hold has ended, but single services may have their own; see `keelhaul status`: %w", err)
+			}
+			released := map[string]any{"held": false, "released": hold, "held_services": services}
+			return term.print(released, func(w io.Writer) {
+				if len(services) == 0 {
+					fmt.Fprintln(w, "Calls are not held any more.")
+					return
+				}
+				fmt.Fprintln(w, "Only these calls are still held:")
+				for _, hold := range services {
+					writeServiceHold(w, hold)
+				}
+			})
 		},
 	}
 	cmd.Flags().StringArrayVar(&files, "keys", nil, "a `file` of the keys that a service has had since the backup; may be repeated")

@@ -22,7 +22,7 @@ The work of later messages is not.
 
 Settle ends that. It is your word that each key which "calls check" still lists is
 that of a call which you have answered from the books, or undone at the service.
-Calls that are parked already stay so: see "calls retry".
+Calls that have been made already stay in doubt, parked or not: see "calls retry".
 
 If the cluster has had an earlier restore or recovery, it needs --all-losses. The last
 one may have gone back to a time at which the one before was not settled, and so have
@@ -40,6 +40,9 @@ back to, and so on.`,
 			case err != nil:
 			case held != "" || cluster.CallsHeld != "":
 				err = api.Errorf(api.CodeConflict, "calls are held, so nothing was settled; see `keelhaul calls release --help`")
+			case cluster.Version < api.UnsettledVersion: // whose nodes may not say that the books are unsettled
+				err = api.Errorf(api.CodeConflict, "nothing was done, since the books can be settled only from cluster "+
+					"version %d on; upgrade every node and drop --cluster-version", api.UnsettledVersion)
 			case cluster.CallsUnsettled == "":
 			case !yes:
 				err = usagef("nothing was settled: account for each key that `keelhaul calls check` lists, and run this again with --yes")
@@ -51,7 +54,8 @@ back to, and so on.`,
 				return err
 			}
 			return term.print(map[string]bool{"settled": true}, func(w io.Writer) {
-				fmt.Fprintln(w, "No more calls are parked as possible repeats. See `keelhaul parked` for those that already are.")
+				fmt.Fprintln(w, "Calls that are made from now on are not parked as possible repeats. "+
+					"`keelhaul calls list` shows which earlier ones are in doubt.")
 			})
 		},
 	}

@@ -75,7 +75,7 @@ func TestCallsAreReleasedOnlyOnTheServicesKeysOrTheOperatorsWord(t *testing.T) {
 
 func TestOnlyKnownKeysOrTheOperatorsWordSettleTheBooks(t *testing.T) {
 	known, lost := keysFile(t, firstKey), keysFile(t, lostKey)
-	const held, unsettled = `"hold": "1f", "calls_held": "1f"`, `"calls_unsettled": "1f"`
+	const held, unsettled = `"hold": "1f", "calls_held": "1f"`, `"calls_unsettled": "1f", "version": 13`
 	for _, c := range []struct {
 		cluster, command, order string
 		code                    int
@@ -89,7 +89,8 @@ func TestOnlyKnownKeysOrTheOperatorsWordSettleTheBooks(t *testing.T) {
 		{held, "settle --yes", "", 1},
 		{unsettled, "settle", "", exitUsage},
 		{unsettled, "settle --yes", `{"hold":"1f","settled":true}`, exitOK},
-		{`"id": "c1"`, "settle --yes", "", exitOK},
+		{`"version": 13`, "settle --yes", "", exitOK},
+		{`"version": 12`, "settle --yes", "", 1}, // such a node may not say that the books are unsettled
 	} {
 		orders := make(chan string, 1)
 		node := http.NewServeMux()
@@ -128,6 +129,15 @@ func TestReleasePromisesParkingOnlyWhereTheClusterDoesIt(t *testing.T) {
 			t.Errorf("given %s it exited %d, and did not say %q:\n%s", cluster, code, says, &said)
 		}
 	}
+}
+
+func TestReleaseNamesTheServicesThatAreStillHeld(t *testing.T) {
+	node := http.NewServeMux()
+	node.Handle("GET /v1/calls", saying(200, `{"hold": "1f", "held_services": [{"service": "bank", "since_ms": 1}]}`))
+	node.Handle("POST /v1/calls/release", saying(200, "{}"))
+	url := scripted(t, node.ServeHTTP)
+	expect(t, "calls release --yes --url "+url, exitOK, "still held.*calls release --service bank")
+	expect(t, "calls release --yes --json --url "+url, exitOK, `"held_services".*"bank"`)
 }
 
 func TestKeysAreReadAsPeopleSaveThem(t *testing.T) {
@@ -212,6 +222,8 @@ func TestRetrySendsOnlyTheCallsOfOneDoubt(t *testing.T) {
 	node := http.NewServeMux()
 	node.Handle("GET /v1/parked", saying(200, `{"messages": [{"id": "other", "doubt": "old_name"}, {"id": "failing"},
 		{"id": "mine", "doubt": "key_may_differ"}, {"id": "mail", "doubt": "lost"}]}`))
+	node.Handle("GET /v1/calls", saying(200, `{"calls": [{"id": "1", "parked": true, "parked_id": "other"},
+		{"id": "2", "parked": true, "parked_id": "failing"}, {"id": "3", "parked": true, "parked_id": "mine"}]}`))
 	node.HandleFunc("POST /v1/parked/retry", func(w http.ResponseWriter, r *http.Request) {
 		if order, _ := io.ReadAll(r.Body); !strings.Contains(string(order), `"mine"`) {
 			t.Errorf("%s was retried", order)
@@ -221,4 +233,29 @@ func TestRetrySendsOnlyTheCallsOfOneDoubt(t *testing.T) {
 	url := scripted(t, node.ServeHTTP)
 	expect(t, "calls retry --doubt key_may_differ --url "+url, exitOK, "answered 1 of 1 parked call")
 	expect(t, "calls retry --doubt lost --url "+url, exitUsage, "must be one of")
+}
+
+func TestRetryWaitsForTheCallsInDoubtThatAreNotParkedYet(t *testing.T) {
+	const (
+		waiting = `{"id": "1", "doubt": "key_may_differ"}`
+		held    = `{"id": "1", "doubt": "key_may_differ", "held": true}`
+		parked  = `{"id": "1", "parked": true, "parked_id": "a"}, {"id": "later", "parked": true, "parked_id": "b"}`
+	)
+	for _, c := range []struct {
+		lists []string
+		code  int
+		says  string
+	}{
+		{[]string{waiting, parked}, exitOK, "answered 1 of 1"},
+		{[]string{held}, exitFailed, "1 call with that doubt could not be sent"},
+	} {
+		var looks atomic.Int64
+		node := http.NewServeMux()
+		node.HandleFunc("GET /v1/calls", func(w http.ResponseWriter, _ *http.Request) {
+			_, _ = io.WriteString(w, `{"calls": [`+c.lists[min(int(looks.Add(1)), len(c.lists))-1]+`]}`)
+		})
+		node.Handle("GET /v1/parked", saying(200, `{"messages": [{"id": "a", "doubt": "key_may_differ"}, {"id": "b", "doubt": "key_may_differ"}]}`))
+		node.Handle("POST /v1/parked/retry", saying(200, "{}"))
+		expect(t, "calls retry --doubt key_may_differ --url "+scripted(t, node.ServeHTTP), c.code, c.says)
+	}
 }

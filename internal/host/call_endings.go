@@ -77,6 +77,9 @@ func (a *activation) conclude(j *job, call *pb.Timer) error {
 }
 
 func (sh *shard) mayHaveActed(call *pb.Timer) bool {
+	if sh.session.Hold().NeverSent(call) {
+		return false
+	}
 	return sh.session.MayHaveActed(call) || sh.calls.unrecorded.Load()
 }
 
@@ -143,4 +146,14 @@ func (sh *shard) endingOf(order api.EndCall, service string) (ending app.Result,
 		}()
 		return s.Reply(order.Reply)
 	}
+}
+
+// skipParkedCall ends the job's call as [Host.EndCall] does, so that its sequel runs.
+func skipParkedCall(a *activation, j *job) error {
+	call, err := a.journal.Timer(j.timer)
+	if err != nil {
+		return err
+	}
+	journal.StopCall(call, app.NoAnswer{Why: app.Skipped}.Result())
+	return a.saveCall(j, call)
 }

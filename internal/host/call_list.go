@@ -20,6 +20,13 @@ func (h *Host) Calls(ctx context.Context, failing bool, from journal.Cursor) (ca
 		for _, c := range page {
 			shown := h.showCall(s, c)
 			shown.Request = app.Unstamped(c.Request)
+			now, _ := h.Time()
+			doubts, err := journal.DoubtsOf(s, c, now.UnixMilli())
+			if err != nil {
+				return nil, 0, err
+			} else if len(doubts) > 0 && !shown.Ending {
+				shown.Doubt = callDoubts[doubts[0]].kind
+			}
 			calls, size = append(calls, shown), size+len(shown.Request)+4*limits.Key
 		}
 		return calls, size, err
@@ -49,6 +56,7 @@ func (h *Host) showCall(s *journal.Session, c journal.ListedCall) api.Call {
 		Attempts: int(c.Attempts), LastError: c.Call.GetLastError(), FailingSinceMs: c.Call.GetFailingSinceMs(),
 		Held: own.Held, Parked: c.Parked, Ending: c.Call.GetStop() != nil,
 		MayRepeat: hold.MayRepeat(c.Timer), KeyMayDiffer: mayStandIn && c.Call.GetName() == "",
+		NeverSent: hold.NeverSent(c.Timer),
 	}
 	if c.Parked {
 		shown.ParkedID = journal.ParkedID("", c.Name, c.SetAt)

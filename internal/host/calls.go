@@ -95,6 +95,8 @@ type attempt struct {
 	untried bool
 	// doubts, if there are any, kept it from being made, and have the call parked.
 	doubts []pb.Doubt
+	// begins says that it was not made either, since the call's row says that none has been: see [journal.Begin].
+	begins bool
 }
 
 func (c *calls) run() {
@@ -150,6 +152,9 @@ func (c *caller) attempt(f journal.Firing, ended func()) {
 		ended()
 		return
 	}
+	if c.beginsWithoutSlot(f, ended) {
+		return
+	}
 	if !c.takeSlot(c.session.Context(), string(c.agenda), c.service) {
 		ended()
 		return
@@ -183,7 +188,7 @@ func (c *caller) attempt(f journal.Firing, ended func()) {
 			return
 		}
 		result, sequel := 0, 0
-		if found.err == nil && found.doubts == nil { // both are kept whether or not they have room, so large ones make the allowances small
+		if found.err == nil && !found.unsent { // both are kept whether or not they have room, so large ones make the allowances small
 			result, sequel = len(found.result.Data), len(call.Body)
 		}
 		c.bulk.Store(max(2*int64(result), c.bulk.Load()*7/8))
@@ -210,13 +215,42 @@ func (c *Config) takeSlot(ctx context.Context, name string, s service) bool {
 
 // tryUnlessInDoubt is [shard.try] for a call that no operator has sent.
 func (c *caller) tryUnlessInDoubt(f journal.Firing, call *pb.Timer) *attempt {
-	doubts, err := doubtsOf(c.shard, f.Actor, f.Name, call)
-	if err != nil {
-		return nil
-	} else if len(doubts) > 0 {
-		return &attempt{dueMs: call.DueMs, doubts: doubts, unsent: true}
+	if found, err := c.inPlaceOfAttempt(f, call); found != nil || err != nil {
+		return found
 	}
 	return c.try(c.service, f.Actor, f.Name, call, false)
+}
+
+// inPlaceOfAttempt is what must be journaled of a call instead of an attempt, or nil.
+func (c *caller) inPlaceOfAttempt(f journal.Firing, call *pb.Timer) (*attempt, error) {
+	doubts, err := doubtsOf(c.shard, f.Actor, f.Name, call)
+	if err != nil || len(doubts) == 0 && !call.Call.GetUnbegun() {
+		return nil, err
+	}
+	return &attempt{dueMs: call.DueMs, doubts: doubts, begins: len(doubts) == 0, unsent: true}, nil
+}
+
+// beginsWithoutSlot keeps a call that is not going to leave from using up its service's rate, and reports whether
+// it has seen to it. That takes another read of each call, so it looks only where such calls come in numbers.
+func (c *caller) beginsWithoutSlot(f journal.Firing, ended func()) bool {
+	if hold := c.session.Hold(); !hold.AfterLoss && hold.Services[string(c.agenda)] == nil {
+		return false
+	}
+	call, end := c.claimCall(f)
+	if call == nil {
+		ended()
+		return true
+	}
+	found, _ := c.inPlaceOfAttempt(f, call) // an error ends the session
+	if found == nil {
+		end(false)
+		return false
+	}
+	c.deliver(f, &job{kind: attemptJob, timer: f.Name, attempt: found}, func(error) {
+		end(false)
+		ended()
+	})
+	return true
 }
 
 // claimCall returns the call that is due, if an attempt may begin. It is then under way until end is called.
@@ -327,6 +361,9 @@ func (a *activation) screenAttempt(j *job) (owed bool, err error) {
 		return false, nil
 	case len(found.doubts) > 0:
 		return false, parkCall(a, j, call, found.doubts)
+	case found.begins:
+		journal.Begin(a.shard.session, call)
+		return false, a.saveCall(j, call)
 	case found.err == nil:
 		j.resume(call)
 		j.setAt, j.result = ident.Position(call.SetAt), &pb.Result{Ending: uint32(found.result.Ending), Data: found.result.Data}

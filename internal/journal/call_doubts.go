@@ -29,6 +29,9 @@ func DoubtsOf(s *Session, call ListedCall, nowMs int64) (doubts []pb.Doubt, err 
 	if hold.Undated(call.Timer) && nowMs >= hold.DeadlineMs(call.Timer) {
 		doubts = append(doubts, pb.Doubt_UNDATED_HOLD)
 	}
+	if facts.GetForSum() && call.Attempts == 0 {
+		doubts = append(doubts, pb.Doubt_SUM_OF_BEATS)
+	}
 	switch {
 	case call.Attempts > 0: // the service may have its key already, so another attempt adds no risk
 	case facts.GetName() != "" && facts.UnsentUnder == 0:
@@ -55,18 +58,20 @@ func isOldDoubt(name *pb.Count) bool {
 
 // isClientsTurn reports whether the history shows a client's message at a position. An unnamed call's key depends on
 // its path from such a message. Any longer path may have a made-up key or name in it, and so differ from a lost one.
+// So may a redo's, which stands for mail as well, and had a path of its own before cluster version 14.
 func isClientsTurn(s *Session, a ident.Actor, position uint64) (bool, error) {
 	for _, k := range historyRing.live(s.proposedEras().current) {
 		var turn pb.Record
 		found, err := s.get(ownerOf(a).key(k, nil, be64(position)), &turn)
 		if found || err != nil {
-			return turn.Id != "", err
+			return turn.Id != "" && turn.RedoOf == 0, err
 		}
 	}
 	return false, nil
 }
 
-// ParkCall sets a call aside for the first of its doubts. An operator then decides about a deadline that is in doubt.
+// ParkCall sets a call aside for the first of its doubts. It then waits as under a hold, and does not time out.
+// Only the doubt about an erasure, which lasts for an actor's life and not for a repair, leaves the deadline running.
 func ParkCall(p *pb.Stuck, doubts []pb.Doubt) Aside {
 	return func(d *Draft) error {
 		p.Doubtful, p.Doubt = true, doubts[0]
@@ -81,7 +86,7 @@ func ParkCall(p *pb.Stuck, doubts []pb.Doubt) Aside {
 		call := proto.CloneOf(old)
 		call.Parked = true
 		NoteFailure(call, "parked: only the service's books show whether it may leave; see `keelhaul parked`", p.Record.TimeMs, true)
-		if slices.Contains(doubts, pb.Doubt_UNDATED_HOLD) {
+		if slices.ContainsFunc(doubts, func(doubt pb.Doubt) bool { return doubt != pb.Doubt_ERASED_ANSWER }) {
 			call.Call.DeadlineMs = 0
 		}
 		return errors.Join(d.putParked(IDOf(p), p), d.replaceTimer(name, old, call))

@@ -3,6 +3,7 @@ package journal
 import (
 	"slices"
 
+	"github.com/keelhaul/keelhaul/internal/base/api"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 )
 
@@ -17,6 +18,8 @@ type CallHold struct {
 	AfterLoss bool
 	// Unsettled says that the hold is over, and a service may still have a lost call's key for which nobody has accounted.
 	Unsettled bool
+	// Services are the holds that an operator has put on single services.
+	Services api.ServiceHolds
 }
 
 // Hold is the hold as it is now.
@@ -96,6 +99,20 @@ func (h CallHold) CountTime(call *pb.Timer, nowMs int64) {
 	if deadline := h.DeadlineMs(call); deadline != Never && !h.Undated(call) {
 		call.Call.DeadlineMs, call.Call.CountedMs = deadline, max(nowMs, h.ReleasedMs)
 	}
+}
+
+// NeverSent reports whether any host can know that a call's key has not reached its service. The call was made under that
+// service's hold, and no attempt begins before [Begin] is committed. A restore or a recovery may have lost that.
+func (h CallHold) NeverSent(call *pb.Timer) bool {
+	return call.Call.GetUnbegun() && call.Call.UnsentUnder != 0 && !h.AfterLoss
+}
+
+// Begin clears the way for the first attempt at a call that was made under its service's hold.
+func Begin(s *Session, call *pb.Timer) {
+	if call.Call.UnsentUnder != 0 {
+		call.Call.UnsentUnder = uint64(s.token)
+	}
+	call.Call.Unbegun, call.DueMs = false, s.AgeMs()
 }
 
 // MayRepeat reports whether a call has been under a hold. Turns that were lost may then have made it, or seen it through.

@@ -85,6 +85,7 @@ type turnCalls struct {
 	t      *Turn
 	counts map[string]uint64     // see [Draft.callKey]
 	named  map[string]*namedCall // by key
+	made   map[string]int        // by service, if the turn stands for several beats
 }
 
 type namedCall struct {
@@ -145,6 +146,8 @@ func (c *turnCalls) add(timer *app.Timer, row *pb.Timer) error {
 		Name: call.Name, Global: call.Global, MadeMs: nowMs, MadeHeld: s.Hold().covers(row.Scope), UnsentUnder: uint64(s.token),
 		MostAttempts: call.Retry.Attempts, FirstWaitMs: call.Retry.FirstWait.Milliseconds(), LongestWaitMs: call.Retry.LongestWait.Milliseconds(),
 	}
+	row.Call.Unbegun = s.Hold().Services.Since(call.Service) != 0 && s.mayWrite(api.RetriesVersion)
+	row.Call.ForSum = row.Call.MadeHeld && c.sumsBeats(call.Service) && s.mayWrite(api.RetriesVersion)
 	if !call.Cancel && !call.Independent {
 		var err error
 		if row.Call.Doubtful, err = c.d.actor.doubtsCallsTo(call.Service); err != nil {
@@ -174,6 +177,21 @@ func (c *turnCalls) add(timer *app.Timer, row *pb.Timer) error {
 	}
 	last.use, last.call = app.NameTaken, row
 	return c.write(app.SequelTimer(key), nil, row)
+}
+
+// sumsBeats reports whether the turn has more beats than calls to a service, so that one of those may be for several.
+func (c *turnCalls) sumsBeats(service string) bool {
+	if !c.t.Summed {
+		return false
+	} else if c.made == nil {
+		c.made = map[string]int{}
+		for _, timer := range c.t.Output.Timers {
+			if timer.Call != nil && !timer.Call.Cancel {
+				c.made[timer.Call.Service]++
+			}
+		}
+	}
+	return c.made[service] < int(BeatOf(c.t.Fired, c.t.Record.TimeMs).Count)
 }
 
 func (c *turnCalls) addUnnamed(timer *app.Timer, row *pb.Timer) error {

@@ -19,6 +19,7 @@ func (l *losses) holdOf(t *placement.Table, shard replication.Descriptor) journa
 	held := t.CallsHeld() || shard.Epoch > t.Locate(shard.Range.Start).Epoch
 	return journal.CallHold{
 		Held: held, ReleasedMs: t.CallsReleasedMs, HoldsMs: t.CallHoldsMs, Unsettled: !held && t.CallsUnsettled(),
+		Services:  t.ServiceHolds,
 		AfterLoss: held || t.CallsReleasedMs != 0 || l.in(t),
 	}
 }

@@ -103,7 +103,10 @@ type debited struct{}
 
 func (debited) Resume(t *actor.Turn[account], cents int, err error) error {
 	t.State.Debiting = false
-	if err != nil { // it was skipped. The next has its name, so the bank says whether it had acted.
+	if _, refused := errors.AsType[*actor.Refusal](err); refused { // which uses its name up
+		t.State.Debits++
+		return nil
+	} else if err != nil { // it was skipped. The next has its name, so the bank says whether it had acted.
 		return nil
 	}
 	t.State.Paid, t.State.Debits = t.State.Paid+cents, t.State.Debits+1

@@ -51,6 +51,16 @@ func (b *books) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	fmt.Fprint(w, b.answers[key])
 }
 
+// answerFor is what an operator who has the books gives to "calls answer".
+func (b *books) answerFor(key string) string {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if cents, seen := b.answers[key]; seen {
+		return fmt.Sprint("--reply=", cents)
+	}
+	return "--refuse 'it has not arrived'"
+}
+
 // excess fails if one of these amounts is more than its account owes.
 func (b *books) excess(cents map[string]int) error {
 	b.mu.Lock()
@@ -203,6 +213,12 @@ func TestManualsRecipeMendsABadRelease(t *testing.T) {
 		var charged map[string]int
 		return errors.Join(err, json.Unmarshal([]byte(out), &charged), b.excess(charged))
 	})
+	var sent api.CallList // before the hold, perhaps
+	out, err := o.run("keelhaul calls list --json | jq '.calls |= map(select(.never_sent | not))'")
+	must.Do(t, errors.Join(err, json.Unmarshal([]byte(out), &sent)))
+	for _, call := range sent.Calls {
+		do(fmt.Sprintf("keelhaul calls answer %s '%s' %s", call.Actor, call.ID, b.answerFor(call.Key)))
+	}
 	do(skip)
 	b.mu.Lock()
 	b.highest = map[string]int{}

@@ -70,6 +70,46 @@ func TestUnnamedCallOfMailOrATimerUnderTheHoldWaitsForAnOperator(t *testing.T) {
 	}
 }
 
+// loseAndRemake leaves a call of till/a that is parked for its key.
+func (s *shop) loseAndRemake(o order) api.Stuck {
+	byRestore(s)()
+	o.After = time.Millisecond
+	s.order("1", o)
+	if call := s.onlyCall(); call.Doubt != api.KeyMayDiffer || call.Parked {
+		s.t.Errorf("under the hold, the call is %+v", call)
+	}
+	s.release()
+	return s.onlyDoubt(api.KeyMayDiffer)
+}
+
+func TestParkedCallThatIsSkippedRunsItsSequel(t *testing.T) {
+	inShop(t, func(s *shop) {
+		parked := s.loseAndRemake(order{Cents: 900})
+		s.want(http.StatusOK, "/v1/parked/skip", "", api.Unpark{Actor: parked.Actor, ID: parked.ID})
+		s.wantEndings("skipped, in doubt")
+		s.wantTaken(0)
+	})
+}
+
+func TestDeadlineStopsWhileACallIsInDoubt(t *testing.T) {
+	inShop(t, func(s *shop) {
+		parked := s.loseAndRemake(order{Cents: 900, Deadline: new(time.Minute)})
+		s.retry(parked)
+		s.wantEndings("paid 900")
+	})
+}
+
+func TestParkingTakesNoneOfAServicesRate(t *testing.T) {
+	inPacedShop(t, journal.Version, 1, func(s *shop) {
+		byRestore(s)()
+		s.order("1", order{Cents: 1, Times: 50, After: time.Millisecond})
+		s.release()
+		if parked := get[api.StuckList](s, "/v1/parked").Messages; len(parked) != 50 {
+			t.Errorf("%d of 50 calls are parked", len(parked))
+		}
+	})
+}
+
 // settle is the operator's word that every lost call is accounted for.
 func (s *shop) settle() {
 	s.t.Helper()

@@ -43,19 +43,36 @@ func TestHeldServiceGetsNoCallUntilItIsReleased(t *testing.T) {
 			t.Fatalf("the list is %+v, and doctor says %q", list, s.finding("service_held"))
 		}
 		for _, call := range list.Calls {
-			if !call.Held || call.MayRepeat || call.KeyMayDiffer {
+			if !call.Held || call.MayRepeat || call.KeyMayDiffer || call.NeverSent == (call.Attempts > 0) {
 				t.Errorf("the list has %+v", call)
 			} else if call.Name == "wrong" {
 				s.want(http.StatusOK, "/v1/calls/skip", "", api.EndCall{Actor: call.Actor, ID: call.ID})
 			}
 		}
-		s.wantEndings("skipped, in doubt")
+		s.wantEndings("skipped")
 		s.wantTaken(0)
 		s.releaseService(hold)
 		s.wantTaken(11)
 		if found := s.finding("service_held"); found != "" {
 			t.Errorf("doctor still says %q", found)
 		}
+	})
+}
+
+// The attempt is cut off before it is journaled, and the next host finds the service held again.
+func TestCallThatLeftBetweenTwoHoldsMayHaveActed(t *testing.T) {
+	inShop(t, func(s *shop) {
+		hold := s.holdService("bank")
+		s.order("1", order{Name: "fee", Cents: 100})
+		s.be(silent)
+		s.releaseService(hold)
+		s.holdService("bank")
+		s.restartAll(time.Second)
+		if _, attempts := s.books(); len(attempts) != 1 || s.onlyCall().NeverSent {
+			t.Errorf("after %d attempts the call is %+v", len(attempts), s.onlyCall())
+		}
+		s.endOnlyCall("skip", "")
+		s.wantEndings("skipped, in doubt")
 	})
 }
 

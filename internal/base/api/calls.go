@@ -34,6 +34,10 @@ type Call struct {
 	MayRepeat bool `json:"may_repeat"`
 	// KeyMayDiffer adds that it may have had another key then, since it has no name. The service cannot know it for a repeat.
 	KeyMayDiffer bool `json:"key_may_differ,omitempty"`
+	// Doubt is one of [CallDoubts] if the call is parked for that, or will be once its attempt is due.
+	Doubt string `json:"doubt,omitempty"`
+	// NeverSent says that it was made under its service's hold, and that the service has surely never had its key.
+	NeverSent bool `json:"never_sent,omitempty"`
 }
 
 // CallList is a page of GET /v1/calls. It covers some of the shards, so it may be empty without

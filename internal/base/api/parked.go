@@ -61,12 +61,14 @@ const (
 	UndatedHold = "undated_hold"
 	// OldName has the key of a call that an earlier release left in doubt, perhaps for another request.
 	OldName = "old_name"
+	// SumOfBeats may be for several beats of a timer, for some of which lost turns have called.
+	SumOfBeats = "sum_of_beats"
 	// KeyMayDiffer may repeat a lost call under another key.
 	KeyMayDiffer = "key_may_differ"
 )
 
 // CallDoubts lists them.
-var CallDoubts = []string{ErasedAnswer, UndatedHold, OldName, KeyMayDiffer}
+var CallDoubts = []string{ErasedAnswer, UndatedHold, SumOfBeats, OldName, KeyMayDiffer}
 
 // IsDoubtfulMail reports whether a parked message is mail that waits for an operator's verdict.
 func (s Stuck) IsDoubtfulMail() bool { return s.Doubt != "" && !slices.Contains(CallDoubts, s.Doubt) }

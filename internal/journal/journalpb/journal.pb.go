@@ -3621,9 +3621,8 @@ type Call struct {
 	// No further attempt may begin. This becomes the result, unless one that is under way is answered.
 	Stop *Result `protobuf:"bytes,13,opt,name=stop,proto3" json:"stop,omitempty"`
 	// From cluster version 14.
-	Unbegun       bool  `protobuf:"varint,625,opt,name=unbegun,proto3" json:"unbegun,omitempty"`                           // it was made under its service's hold, and no attempt may begin while this is set
-	TimeLeftMs    int64 `protobuf:"varint,626,opt,name=time_left_ms,json=timeLeftMs,proto3" json:"time_left_ms,omitempty"` // in place of deadline_ms, while it is parked in doubt
-	ForSum        bool  `protobuf:"varint,627,opt,name=for_sum,json=forSum,proto3" json:"for_sum,omitempty"`               // made_held, and by a turn that had more beats than calls to its service
+	Unbegun       bool `protobuf:"varint,625,opt,name=unbegun,proto3" json:"unbegun,omitempty"`             // it was made under its service's hold, and no attempt may begin while this is set
+	ForSum        bool `protobuf:"varint,627,opt,name=for_sum,json=forSum,proto3" json:"for_sum,omitempty"` // made_held, and by a turn that had more beats than calls to its service
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3761,13 +3760,6 @@ func (x *Call) GetUnbegun() bool {
 		return x.Unbegun
 	}
 	return false
-}
-
-func (x *Call) GetTimeLeftMs() int64 {
-	if x != nil {
-		return x.TimeLeftMs
-	}
-	return 0
 }
 
 func (x *Call) GetForSum() bool {
@@ -5206,7 +5198,7 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x06result\x18\v \x01(\v2\x18.keelhaul.journal.ResultR\x06result\x12*\n" +
 	"\x04call\x18Z \x01(\v2\x16.keelhaul.journal.CallR\x04call\x12\x1d\n" +
 	"\n" +
-	"bulk_apart\x18\x10 \x01(\bR\tbulkApart\"\xa8\x04\n" +
+	"bulk_apart\x18\x10 \x01(\bR\tbulkApart\"\x85\x04\n" +
 	"\x04Call\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06global\x18\x02 \x01(\bR\x06global\x12\x17\n" +
@@ -5226,9 +5218,7 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"last_error\x18\v \x01(\tR\tlastError\x12(\n" +
 	"\x10failing_since_ms\x18\f \x01(\x03R\x0efailingSinceMs\x12,\n" +
 	"\x04stop\x18\r \x01(\v2\x18.keelhaul.journal.ResultR\x04stop\x12\x19\n" +
-	"\aunbegun\x18\xf1\x04 \x01(\bR\aunbegun\x12!\n" +
-	"\ftime_left_ms\x18\xf2\x04 \x01(\x03R\n" +
-	"timeLeftMs\x12\x18\n" +
+	"\aunbegun\x18\xf1\x04 \x01(\bR\aunbegun\x12\x18\n" +
 	"\afor_sum\x18\xf3\x04 \x01(\bR\x06forSum\"\xdc\x02\n" +
 	"\x05Stuck\x120\n" +
 	"\x06record\x18\x01 \x01(\v2\x18.keelhaul.journal.RecordR\x06record\x12\x14\n" +

@@ -5608,25 +5608,6 @@ func (m *Call) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Unbegun = bool(v != 0)
-		case 626:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TimeLeftMs", wireType)
-			}
-			m.TimeLeftMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.TimeLeftMs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 627:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ForSum", wireType)

@@ -3131,13 +3131,6 @@ func (m *Call) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x98
 	}
-	if m.TimeLeftMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeLeftMs))
-		i--
-		dAtA[i] = 0x27
-		i--
-		dAtA[i] = 0x90
-	}
 	if m.Unbegun {
 		i--
 		if m.Unbegun {
@@ -5447,9 +5440,6 @@ func (m *Call) SizeVT() (n int) {
 	}
 	if m.Unbegun {
 		n += 3
-	}
-	if m.TimeLeftMs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.TimeLeftMs))
 	}
 	if m.ForSum {
 		n += 3
@@ -14163,25 +14153,6 @@ func (m *Call) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Unbegun = bool(v != 0)
-		case 626:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TimeLeftMs", wireType)
-			}
-			m.TimeLeftMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.TimeLeftMs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 627:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ForSum", wireType)
