@@ -42,6 +42,9 @@ func (q *requester) post(ctx context.Context, n *node, number uint64, calls []*c
 		if header.Set(api.HeaderID, k.ID); k.Producer != nil {
 			header.Set(api.HeaderProducer, k.Producer.String())
 		}
+		if k.Retries != "" {
+			header.Set(api.HeaderRetries, k.Retries)
+		}
 		path, body, decode = api.ActorPath(ident.Actor{Type: k.Type, Key: k.Key})+"/"+url.PathEscape(k.Name), k.Body, decodeAck
 	} else if slices.ContainsFunc(calls, (*call).namesMore) && (n.onlyJSON.Load() || !q.chained.Load()) {
 		err = errNoFrames
@@ -134,9 +137,9 @@ func uncertain(err error) bool {
 	return !errors.As(err, new(dialError)) && !errors.As(err, new(strangerError))
 }
 
-// fitFrame is false if a call has a producer, for which a frame has no field.
+// fitFrame is false if a call has a producer or is a retry, for which a frame has no fields.
 func fitFrame(calls []*call) bool {
-	return !slices.ContainsFunc(calls, func(k *call) bool { return k.Producer != nil })
+	return !slices.ContainsFunc(calls, func(k *call) bool { return k.Producer != nil || k.Retries != "" })
 }
 
 func (k *call) namesMore() bool { return len(k.moreAfter) > 0 }
@@ -147,6 +150,7 @@ func encodeFrame(calls []*call, appendSend func(*api.Send, []byte) []byte) []byt
 	for _, k := range calls {
 		s.Type, s.Key, s.Message, s.ID, s.Body = k.Type, k.Key, k.Name, k.ID, k.Body
 		s.After, s.MoreAfter, s.AfterSent, s.Producer = k.after, k.moreAfter, k.afterSent, api.Producer{}
+		s.Retries = k.Retries
 		if k.Producer != nil {
 			s.Producer = *k.Producer
 		}
@@ -197,6 +201,9 @@ func encodeBatch(calls []*call) []byte {
 		}
 		if k.Producer != nil {
 			b = appendField(b, `,"producer":`, k.Producer.String())
+		}
+		if k.Retries != "" {
+			b = appendField(b, `,"retries":`, k.Retries)
 		}
 		b = append(append(append(b, `,"body":`...), k.Body...), '}')
 	}

@@ -28,6 +28,8 @@ type Message struct {
 	Ordering Ordering
 	// Producer is for keelhaul-connect, which fences a partition's earlier owners with it. Leave it nil.
 	Producer *api.Producer
+	// Retries is too: it names the id under which a dead letter's event was refused. Leave it empty.
+	Retries string
 }
 
 // Ordering says how a message stands to the others for the same actor.

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"net/http"
 	"os"
 	"slices"
@@ -22,7 +21,7 @@ import (
 )
 
 const redoCaveats = `They come out of order, after all that their actors have applied since.
-An event that was sent again under another id would be applied twice: leave it out with --except.
+An event that was sent again under another id, and not as a dead letter, would be applied twice: leave it out with --except.
 Turns that have outlived the retention are gone, and are not counted here.`
 
 // redoAtOnce is how many actors have a redo under way.
@@ -32,6 +31,7 @@ func redoCommand(conn *connection, term *terminal) *cobra.Command {
 	var (
 		flags       turnFlags
 		except      string
+		anyway      string
 		yes, dryRun bool
 	)
 	cmd := &cobra.Command{
@@ -40,6 +40,7 @@ func redoCommand(conn *connection, term *terminal) *cobra.Command {
 		Long: `Redo finds the type's refused turns, shows what it would do, and asks. Deploy the fix first.
 Each message gets a new turn, under an id made from its first, which keeps its answer.
 So you can interrupt a redo and repeat it. One that is refused again leaves no turn.
+One that would erase or end an actor that has had later turns fails, until it is listed in --anyway.
 
 ` + redoCaveats + `
 
@@ -53,7 +54,7 @@ With --json it lists every turn. It exits 1 if any failed, or was gone by then.`
 			} else if filter.Build == "" && filter.SinceMs == 0 {
 				return usagef("say which refusals were wrong, with --build or --since; `keelhaul history` shows each turn's build")
 			}
-			plan, err := planRedo(cmd.Context(), conn, api.TurnSearch{Type: args[0], TurnFilter: filter}, except)
+			plan, err := planRedo(cmd.Context(), conn, api.TurnSearch{Type: args[0], TurnFilter: filter}, except, anyway)
 			if err != nil {
 				return err
 			}
@@ -68,6 +69,7 @@ With --json it lists every turn. It exits 1 if any failed, or was gone by then.`
 	}
 	flags.addTo(cmd, false)
 	cmd.Flags().StringVar(&except, "except", "", "a `file` of those to leave out, one a line: an id, or TYPE/KEY@POSITION")
+	cmd.Flags().StringVar(&anyway, "anyway", "", "a like `file` of those that may erase, end or bring back their actors")
 	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "only show what it would do")
 	cmd.Flags().BoolVar(&yes, "yes", false, "do not ask")
 	return cmd
@@ -93,6 +95,8 @@ type refusedTurn struct {
 	Build   string `json:"build,omitempty"`
 	State   string `json:"state"`
 	Reason  string `json:"reason,omitempty"` // of the refusal, or of the state
+
+	refusal string // its reason
 }
 
 func (t refusedTurn) place() string { return fmt.Sprintf("%s@%d", t.Actor, t.Position) }
@@ -102,20 +106,24 @@ type redoPlan struct {
 	Turns []refusedTurn `json:"turns"`
 }
 
-func planRedo(ctx context.Context, conn *connection, search api.TurnSearch, exceptFile string) (*redoPlan, error) {
-	except, err := readExceptions(exceptFile)
-	if err != nil {
+func planRedo(ctx context.Context, conn *connection, search api.TurnSearch, exceptFile, anywayFile string) (*redoPlan, error) {
+	except, exceptErr := readTurnNames(exceptFile)
+	anyway, anywayErr := readTurnNames(anywayFile)
+	if err := errors.Join(exceptErr, anywayErr); err != nil {
 		return nil, err
 	}
 	plan, done := &redoPlan{Turns: []refusedTurn{}}, map[api.Redo]bool{}
 	search.Outcome, search.Redos = api.Refused, true
-	err = searchTurns(ctx, conn, search, func(t *api.FoundTurn) error {
+	err := searchTurns(ctx, conn, search, func(t *api.FoundTurn) error {
 		actor := ident.Actor{Type: t.Type, Key: t.Key}.String()
 		if t.RedoOf != 0 {
 			done[api.Redo{Actor: actor, Position: t.RedoOf}] = true
 			return nil
 		}
-		item := refusedTurn{api.Redo{Actor: actor, Position: t.Position, Token: t.Token}, t.ID, t.From, t.Message, t.Build, toRedo, t.Reason}
+		item := refusedTurn{
+			Redo: api.Redo{Actor: actor, Position: t.Position, Token: t.Token},
+			ID:   t.ID, From: t.From, Message: t.Message, Build: t.Build, State: toRedo, Reason: t.Reason, refusal: t.Reason,
+		}
 		if t.NoRedo != "" {
 			item.State, item.Reason = cannotRedo, t.NoRedo
 		}
@@ -126,35 +134,53 @@ func planRedo(ctx context.Context, conn *connection, search api.TurnSearch, exce
 		return nil, err
 	}
 	slices.SortStableFunc(plan.Turns, func(a, b refusedTurn) int { return cmp.Compare(a.Actor, b.Actor) })
-	unused := maps.Clone(except)
+	exceptErr = plan.mark("--except", except, func(t *refusedTurn) { t.State = leftOut })
+	anywayErr = plan.mark("--anyway", anyway, func(t *refusedTurn) { t.Anyway = true })
 	for i := range plan.Turns {
-		t := &plan.Turns[i]
-		if done[api.Redo{Actor: t.Actor, Position: t.Position}] {
+		if t := &plan.Turns[i]; done[api.Redo{Actor: t.Actor, Position: t.Position}] {
 			t.State = redoneBefore
-		} else if except[t.ID] || except[t.place()] {
-			t.State = leftOut
 		}
-		delete(unused, t.ID)
-		delete(unused, t.place())
 	}
-	if len(unused) > 0 { // as when it has the new ids, and not the refused ones
-		return nil, fmt.Errorf("--except has %s that no chosen turn has, such as %q; nothing was redone",
-			count(len(unused), "line"), slices.Min(slices.Collect(maps.Keys(unused))))
-	}
-	return plan, nil
+	return plan, errors.Join(exceptErr, anywayErr)
 }
 
-func readExceptions(file string) (map[string]bool, error) {
-	except := map[string]bool{}
+func readTurnNames(file string) (names []string, _ error) {
 	if file == "" {
-		return except, nil
+		return nil, nil
 	}
 	text, err := os.ReadFile(file)
 	for line := range strings.Lines(string(api.TrimBOM(text))) {
-		except[strings.TrimSpace(line)] = true
+		if name := strings.TrimSpace(line); name != "" {
+			names = append(names, name)
+		}
 	}
-	delete(except, "")
-	return except, err
+	return names, err
+}
+
+// mark changes the turns that a flag's file names. Each line must name those of exactly one actor, since an id is one only for its actor.
+func (p *redoPlan) mark(flag string, names []string, change func(*refusedTurn)) error {
+	if len(names) == 0 {
+		return nil
+	}
+	byName := map[string][]*refusedTurn{}
+	for i := range p.Turns {
+		t := &p.Turns[i]
+		byName[t.ID] = append(byName[t.ID], t)
+		byName[t.place()] = append(byName[t.place()], t)
+	}
+	for _, name := range names {
+		turns := byName[name]
+		if len(turns) == 0 { // as when it has the new ids, and not the refused ones
+			return fmt.Errorf("%s has a line that no chosen turn has, %q; nothing was redone", flag, name)
+		} else if first, last := turns[0], turns[len(turns)-1]; first.Actor != last.Actor {
+			return fmt.Errorf("%s has the id %q, which several actors have refused, such as %q and %q; "+
+				"name each turn that you mean in that form; nothing was redone", flag, name, first.place(), last.place())
+		}
+		for _, t := range turns {
+			change(t)
+		}
+	}
+	return nil
 }
 
 func (p *redoPlan) count(state string) (n int) {
@@ -202,38 +228,64 @@ func (p *redoPlan) carryOut(ctx context.Context, conn *connection) error {
 	return nil
 }
 
-// redoInOrder gives up an actor's later turns after one whose handler has failed, so that a later run still has their order.
+// redoInOrder takes one actor's turns. Those that are too early are tried again, for as long as others are applied meanwhile.
+// It gives the rest up after one whose handler has failed, so that a later run still has their order.
 func redoInOrder(ctx context.Context, conn *connection, turns []refusedTurn) error {
-	blocked := false
+	var pass []*refusedTurn
 	for i := range turns {
-		t := &turns[i]
-		if t.State != toRedo {
-			continue
-		} else if blocked {
-			t.State, t.Reason = redoFailed, "not tried, since an earlier one of its actor failed"
-			continue
-		}
-		var answer api.Redone
-		err := conn.insist(ctx, func(time.Time) error { return conn.call(ctx, http.MethodPost, "/v1/redo", t.Redo, &answer) })
-		problem, _ := errors.AsType[*api.Error](err)
-		switch {
-		case err == nil && answer.Duplicate:
-			t.State = redoneBefore
-		case err == nil:
-			t.State = redone
-		case problem == nil:
-			return err
-		case problem.Code == api.CodeRefused:
-			t.State, t.Reason = refusedAgain, problem.Detail
-		case slices.Contains([]api.Code{api.CodeNotFound, api.CodeConflict, api.CodeIDReused}, problem.Code):
-			t.State, t.Reason = redoFailed, problem.Detail
-		case slices.Contains([]api.Code{api.CodeHandlerFailed, api.CodeUnknownMessage, api.CodeNotYet}, problem.Code):
-			t.State, t.Reason, blocked = redoFailed, problem.Detail, true
-		default:
-			return err
+		if turns[i].State == toRedo {
+			pass = append(pass, &turns[i])
 		}
 	}
+	for applied := true; applied; {
+		var early []*refusedTurn
+		applied = false
+		for i, t := range pass {
+			code, err := t.redo(ctx, conn)
+			switch {
+			case err != nil:
+				return err
+			case code == "":
+				applied = true
+			case code == api.CodeNotYet:
+				early = append(early, t)
+			case code == api.CodeHandlerFailed, code == api.CodeUnknownMessage:
+				for _, later := range pass[i+1:] {
+					later.State, later.Reason = redoFailed, "not tried, since an earlier one of its actor failed"
+				}
+				return nil
+			}
+		}
+		pass = early
+	}
 	return nil
+}
+
+// finalForRedo are the failures that are the turn's own, and not the cluster's.
+var finalForRedo = []api.Code{
+	api.CodeNotFound, api.CodeConflict, api.CodeIDReused, api.CodeHandlerFailed, api.CodeUnknownMessage, api.CodeNotYet,
+}
+
+// redo sets the turn's state, and returns the code of the answer. That is empty if its message is applied.
+func (t *refusedTurn) redo(ctx context.Context, conn *connection) (api.Code, error) {
+	var answer api.Redone
+	err := conn.insist(ctx, func(time.Time) error { return conn.call(ctx, http.MethodPost, "/v1/redo", t.Redo, &answer) })
+	problem, _ := errors.AsType[*api.Error](err)
+	switch {
+	case err == nil && answer.Duplicate:
+		t.State, t.Reason = redoneBefore, t.refusal
+		return "", nil
+	case err == nil:
+		t.State, t.Reason = redone, t.refusal
+		return "", nil
+	case problem != nil && problem.Code == api.CodeRefused:
+		t.State, t.Reason = refusedAgain, problem.Detail
+	case problem != nil && slices.Contains(finalForRedo, problem.Code):
+		t.State, t.Reason = redoFailed, problem.Detail
+	default:
+		return "", err
+	}
+	return problem.Code, nil
 }
 
 // write sums the turns up by what becomes of them.

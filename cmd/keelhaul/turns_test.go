@@ -1,11 +1,17 @@
 package main
 
 import (
+	"encoding/json"
 	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
+	"sync"
 	"testing"
 
+	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/test/cluster"
 	"github.com/keelhaul/keelhaul/test/cluster/clustertest"
 	"github.com/keelhaul/keelhaul/test/must"
@@ -55,5 +61,55 @@ func TestTurnsAreChosenAndRedone(t *testing.T) {
 		{"top", exitOK, `shipment/payment +0 +0.0 +2 `},
 	} {
 		expect(t, step.line, step.code, step.pattern)
+	}
+}
+
+// The node has refused "paid" and then "open" of a, and "paid" of b. A payment is too early until its actor is open, and b's erases.
+func TestRedoGoesByEachTurnsAnswerAndTheOperatorsLists(t *testing.T) {
+	for flags, c := range map[string]struct {
+		code          int
+		says, applied string
+	}{
+		"":               {exitFailed, "1 redo failed", "t/a@2 t/a@1"},
+		"--except t/b@1": {exitOK, "1 +left out", "t/a@2 t/a@1"},
+		"--except open":  {exitFailed, "2 redos failed", ""},
+		"--except paid":  {exitFailed, "several actors.*nothing was redone", ""},
+		"--anyway paid":  {exitFailed, "several actors.*nothing was redone", ""},
+		"--anyway t/b@1": {exitOK, "3 +redone", "t/a@2 t/a@1"},
+	} {
+		var mu sync.Mutex
+		var applied []string // of a
+		node := http.NewServeMux()
+		node.Handle("GET /v1/turns", saying(200, `{"turns": [{"type": "t", "key": "a", "position": 1, "id": "paid"},
+			{"type": "t", "key": "a", "position": 2, "id": "open"}, {"type": "t", "key": "b", "position": 1, "id": "paid"}]}`))
+		node.HandleFunc("POST /v1/redo", func(w http.ResponseWriter, r *http.Request) {
+			var order api.Redo
+			_ = json.NewDecoder(r.Body).Decode(&order) // the command's
+			mu.Lock()
+			defer mu.Unlock()
+			var problem *api.Error
+			switch {
+			case order.Actor == "t/b" && !order.Anyway:
+				problem = api.Errorf(api.CodeConflict, "it would erase; list it in --anyway")
+			case order.Actor == "t/a" && order.Position == 1 && len(applied) == 0:
+				problem = api.Errorf(api.CodeNotYet, "too early")
+			case order.Actor == "t/a":
+				applied = append(applied, fmt.Sprint("t/a@", order.Position))
+			}
+			if problem == nil {
+				_, _ = io.WriteString(w, "{}")
+				return
+			}
+			saying(problem.Status, string(must.Get(json.Marshal(problem)))).ServeHTTP(w, r)
+		})
+		if flag, line, ok := strings.Cut(flags, " "); ok {
+			flags = flag + " " + keysFile(t, line)
+		}
+		expect(t, "redo t --since 1h --yes --url "+scripted(t, node.ServeHTTP)+" "+flags, c.code, c.says)
+		mu.Lock()
+		if got := strings.Join(applied, " "); got != c.applied {
+			t.Errorf("with %q it has applied %q, and not %q", flags, got, c.applied)
+		}
+		mu.Unlock()
 	}
 }

@@ -262,6 +262,8 @@ func (p *batchParser) textField(s *api.Send, name []byte) *string {
 		return &s.Trace
 	case "producer":
 		return &p.producer
+	case "retries":
+		return &s.Retries
 	}
 	return nil
 }

@@ -48,7 +48,9 @@ func (g *Gateway) parseSend(x *exchange) (*api.Send, *api.Error) {
 	id, idErr := optionalHeader(x.r.Header, api.HeaderID)
 	producer, producerErr := producerOf(x)
 	s := &api.Send{Type: x.actor.Type, Key: x.actor.Key, Message: x.message, ID: id, Trace: x.r.Header.Get("Traceparent"), Producer: producer}
-	if err := cmp.Or(idErr, producerErr, setAfter(s, x.r.Header[api.HeaderAfter])); err != nil {
+	retries, retriesErr := optionalHeader(x.r.Header, api.HeaderRetries)
+	s.Retries = retries
+	if err := cmp.Or(idErr, producerErr, retriesErr, setAfter(s, x.r.Header[api.HeaderAfter])); err != nil {
 		return nil, err
 	} else if x.webhook || g.webhooks.has(s) {
 		return g.parseWebhook(x, s)

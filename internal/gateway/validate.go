@@ -85,6 +85,11 @@ func (g *Gateway) checkEnvelope(x *exchange, s *api.Send) *api.Error {
 		return s.Rejection
 	case !api.ValidID(s.ID):
 		return invalid("a send needs an id (%s), the same on every attempt: %s", api.HeaderID, api.IDRule)
+	case s.Retries != "" && !api.ValidID(s.Retries):
+		return invalid("retries (%s) must be an id: %s", api.HeaderRetries, api.IDRule)
+	case s.Retries != "" && g.Speaks != nil && !g.Speaks(api.RetriesVersion):
+		return api.Errorf(api.CodeUnavailable, "not every host heeds %s before cluster version %d; "+
+			"finish the upgrade, and retry with the same id", api.HeaderRetries, api.RetriesVersion)
 	}
 	if err := checkAfter(s); err != nil {
 		return err

@@ -37,7 +37,7 @@ func (a *activation) setScope(j *job, t *journal.Turn) (behindGap bool, err erro
 	if t.Cause == nil {
 		return false, nil
 	}
-	if t.Root = j.scope.GetRoot(); j.kind == sendJob {
+	if t.Root = j.scope.GetRoot(); t.Root == nil && j.kind == sendJob {
 		t.Root = a.firstCause(j.id)
 	} else if t.Root == nil {
 		t.Root = journal.InheritedRoot(t.Cause)

@@ -19,7 +19,7 @@ type pendingWrite struct {
 
 	// What a turn's commit releases.
 	position ident.Position
-	receipt  *pb.Receipt
+	receipt  *pb.Receipt // an aside has one only if it is a stand-in
 	mail     []journal.Sent
 	calls    []journal.Listing
 	timers   []app.Timer
@@ -31,7 +31,7 @@ type pendingWrite struct {
 
 // id is the client's id that it consumes, if any.
 func (w *pendingWrite) id() string {
-	if w.saved != nil {
+	if w.saved != nil && w.receipt == nil {
 		return ""
 	}
 	return w.job.id

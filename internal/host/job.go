@@ -203,7 +203,7 @@ func (j *job) recordIn(r *pb.Record, now time.Time) *pb.Record {
 		r.Timer = j.timer
 	}
 	if j.send != nil {
-		r.SentBy = j.send.Caller.Token
+		r.SentBy, r.Retries, r.IfState = j.send.Caller.Token, j.send.Retries, &j.send.IfState
 	}
 	return r
 }

@@ -111,7 +111,9 @@ func (r redelivery) overtakes() (bool, error) {
 
 func (r redelivery) compare() (likeness, error) {
 	j, first := r.j, journal.Identity(r.receipt.Identity)
-	if same, err := r.a.journal.Repeats(j.message, j.body, r.receipt); same || err != nil {
+	if j.send.Retries != "" && r.receipt.StandsFor != "" { // another retry of its event has been applied, perhaps with a mended body
+		return sameMessage, nil
+	} else if same, err := r.a.journal.Repeats(j.message, j.body, r.receipt); same || err != nil {
 		return sameMessage, err
 	} else if first.OtherName(j.message) || j.message == api.EraseMessage { // which has only one body
 		return otherMessage, nil

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"encoding/hex"
@@ -49,32 +50,36 @@ func SearchTurns(ctx context.Context, h *Host, q api.TurnSearch, from journal.Cu
 // A redo that is refused again, or fails, leaves no turn. So it can be tried after the next deploy, and there is never a
 // second refusal of the message, which could be redone too.
 type redo struct {
-	position ident.Position
-	token    ident.Token
-	stored   bool // the message is mail, and not a client's JSON
+	api.Redo
+
+	// Of the refused turn.
+	stored  bool   // the message is mail, and not a client's JSON
+	firstID string // of a client's event
+	sentBy  string
 }
 
-// Redo has a refused turn's message applied, unless a redo has applied it already. It calls done once.
-func Redo(h *Host, actor ident.Actor, position ident.Position, token ident.Token, done func(api.Ack, error)) {
+// Redo has a refused turn's message applied, unless it has been applied since, in whatever way. It calls done once.
+func Redo(h *Host, actor ident.Actor, which api.Redo, done func(api.Ack, error)) {
 	sh := h.shardOf(actor.Slice())
 	if sh == nil {
 		done(api.Ack{}, ErrNotHost)
 		return
 	}
-	sh.accept(actor, admission.Promised, &job{kind: orderJob, order: &order{redo: &redo{position: position, token: token}}, done: done})
+	sh.accept(actor, admission.Promised, &job{kind: orderJob, order: &order{redo: &redo{Redo: which}}, done: done})
 }
 
 // screen gives the job its message. The history is read between the actor's turns, so no erasure can come in between.
 func (r *redo) screen(a *activation, j *job) (owed bool, err error) {
-	turn, err := journal.PastTurn(a.journal, r.position)
+	turn, err := journal.PastTurn(a.journal, r.Position)
 	if err != nil {
 		return false, err
-	} else if turn == nil || ident.Token(turn.Token) != r.token {
+	} else if turn == nil || ident.Token(turn.Token) != r.Token {
 		return false, api.Errorf(api.CodeNotFound, "the history of %s has no such turn; it may have expired", a.actor)
 	} else if why := journal.WhyNoRedo(turn); why != "" {
 		return false, api.Errorf(api.CodeConflict, "that turn cannot be redone: %s", why)
 	}
-	j.id, j.message, j.body, r.stored = journal.RedoID(turn), turn.Message, turn.Body, turn.Id == ""
+	r.stored, r.firstID, r.sentBy = turn.Id == "", cmp.Or(turn.Retries, turn.Id), turn.SentBy
+	j.id, j.message, j.body = journal.RedoID(turn), turn.Message, turn.Body
 	if r.stored {
 		j.body = turn.StoredBody
 	}
@@ -84,10 +89,24 @@ func (r *redo) screen(a *activation, j *job) (owed bool, err error) {
 	} else if receipt != nil {
 		return false, r.repeat(a, j, receipt)
 	}
-	sum := j.fingerprint() // its mail and calls are as a client's message's, and so have the same keys after a restore
-	j.cause = a.firstCause(j.id).Then(sum[0]).Then(sum[1])
-	j.scope = &pb.Scope{Id: j.cause.Kin(), Root: a.firstCause(j.id)}
-	return true, nil
+	if r.stored {
+		// Its calls are counted apart from those of the mail's scope, whose counts a recovery may have taken back since.
+		takeCause(a, j, j.id, nil)
+		if len(turn.Root) > 0 {
+			j.scope.Root = turn.Root
+		}
+		return true, nil
+	}
+	event, err := journal.EventOf(a.journal, r.firstID)
+	if err != nil {
+		return false, err
+	} else if event.Applied != nil {
+		answerRedone(a, j, event.Applied)
+		return false, nil
+	}
+	takeCause(a, j, r.firstID, event.First)
+	err = r.checkState(a, turn)
+	return err == nil, err
 }
 
 func (r *redo) repeat(a *activation, j *job, receipt *pb.Receipt) error {
@@ -97,18 +116,68 @@ func (r *redo) repeat(a *activation, j *job, receipt *pb.Receipt) error {
 	} else if !same || receipt.Refused {
 		return api.Errorf(api.CodeIDReused, "the id of its redo, %q, has had another turn, at %d", j.id, receipt.Position)
 	}
-	ack := api.Ack{Position: ident.Position(receipt.Position), Token: ident.Token(receipt.Token), Duplicate: true}
-	a.answerWhenSaved(j, ack, nil)
+	answerRedone(a, j, receipt)
 	return nil
 }
 
-// complete makes a turn a redo. It takes the error of the handler's run, and fails if that is a refusal.
+func answerRedone(a *activation, j *job, by *pb.Receipt) {
+	a.answerWhenSaved(j, api.Ack{Position: ident.Position(by.Position), Token: ident.Token(by.Token), Duplicate: true}, nil)
+}
+
+// checkState keeps the refused send's [api.HeaderIfState]. A turn from before cluster version 14 does not say
+// whether it had that. If the actor has ended since, it is then for an operator to say.
+func (r *redo) checkState(a *activation, refused *pb.Record) error {
+	switch {
+	case a.journal.State().Version != 0:
+		return nil
+	case refused.GetIfState():
+		return api.Errorf(api.CodeRefused, "the actor has ended, and the message was only for one that has state")
+	case refused.IfState != nil || r.Anyway:
+		return nil
+	}
+	later, err := r.laterTurn(a, func(turn *pb.Record) bool { return turn.Outcome == pb.Outcome_APPLIED })
+	if later == 0 || err != nil {
+		return err
+	}
+	return errNeedsWord("the actor has ended since, and the message may have been only for one that has state")
+}
+
+// laterTurn returns the last position after the refused one whose turn counts, or is not in the history yet. It is 0 if there is none.
+func (r *redo) laterTurn(a *activation, counts func(*pb.Record) bool) (ident.Position, error) {
+	for position := a.journal.Position(); position > r.Position; position-- {
+		turn, err := journal.PastTurn(a.journal, position)
+		if turn == nil || counts(turn) {
+			return position, err
+		}
+	}
+	return 0, nil
+}
+
+func errNeedsWord(why string) error {
+	return api.Errorf(api.CodeConflict, "%s; list it in --anyway or in --except", why)
+}
+
+// complete makes a turn a redo. It takes the error of the handler's run, and fails if that is a refusal,
+// or if the turn would destroy what has come after its message.
 func (r *redo) complete(j *job, t *journal.Turn, err error) error {
-	t.Record.RedoOf, t.Fingerprint, t.KeepID = uint64(r.position), j.fingerprint(), true
+	t.Record.RedoOf, t.Record.SentBy = uint64(r.Position), r.sentBy
+	t.Fingerprint, t.KeepID = j.fingerprint(), true
+	if journal.MarksEvents(j.to.journal) {
+		t.Record.Retries = r.firstID
+	}
 	if refusal, ok := errors.AsType[*app.Refusal](err); ok {
 		return api.Errorf(api.CodeRefused, "%s", refusal.Reason)
+	} else if err != nil || r.Anyway || !t.Output.Ends && !t.Output.Erases {
+		return nil
 	}
-	return nil
+	// The redos of earlier refusals come before it in their senders' order.
+	later, err := r.laterTurn(j.to, func(turn *pb.Record) bool { return turn.RedoOf == 0 || turn.RedoOf > uint64(r.Position) })
+	if later == 0 || err != nil {
+		return err
+	} else if t.Output.Erases {
+		return errNeedsWord("it would erase the actor, with the turns that have come after it")
+	}
+	return errNeedsWord("it would end the actor, and drop what later turns have made of its state")
 }
 
 // redo is nil unless the job is one.

@@ -83,6 +83,8 @@ func (a *activation) screenClient(w *worker, j *job) (owed bool, err error) {
 	if missing == "" && err == nil && j.send.IfState && a.journal.State().Version == 0 {
 		a.tellFailure(j, errNoState)
 		return false, nil
+	} else if missing == "" && err == nil && j.send.Retries != "" {
+		return screenRetry(a, j)
 	} else if missing == "" || err != nil {
 		return err == nil, err
 	} else if a.turnBack(j, missing) {

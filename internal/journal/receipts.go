@@ -64,7 +64,9 @@ func (a *Actor) searchReceipt(id string) (*pb.Receipt, error) {
 	if err := a.s.checked(err); r == nil || err != nil {
 		return nil, err
 	}
-	if r.Position <= erased {
+	if r.StandsFor != "" {
+		return r, addReply(a, r)
+	} else if r.Position <= erased {
 		r.Reply, r.Erased = nil, r.Erased || len(r.Reply) > 0
 	}
 	return r, nil

@@ -15,11 +15,14 @@ import (
 )
 
 // A redo applies the message of a refused turn, from the history, in a new turn. That has an id, as a client's
-// message does, and the id's receipt is all that keeps it from being applied twice.
+// message does. That id's receipt keeps it from being applied twice, and those of its [Event] from being applied beside a retry.
 
 // keepForRedo adds to a turn's record what it takes to find the turns of a bad build, and to redo them.
 func (d *Draft) keepForRedo(r *pb.Record) {
 	s := d.actor.s
+	if r.Outcome != pb.Outcome_REFUSED || !s.mayWrite(api.RetriesVersion) {
+		r.IfState = nil
+	}
 	if !s.mayWrite(api.RedoVersion) {
 		return
 	}
@@ -49,10 +52,15 @@ func WhyNoRedo(r *pb.Record) string {
 // RedoID is the id of a turn's redo. It depends on the message's source and not on the position, so
 // it is the same if a restore loses the refusal and the message is refused again.
 func RedoID(r *pb.Record) string {
-	id := "redo:" + r.Id
 	if r.Id == "" {
-		id = fmt.Sprintf("redo-mail:%s#%d", r.From, r.Number)
+		return shortRedoID(fmt.Sprintf("redo-mail:%s#%d", r.From, r.Number))
 	}
+	return redoID(r.Id)
+}
+
+func redoID(refused string) string { return shortRedoID("redo:" + refused) }
+
+func shortRedoID(id string) string {
 	if api.ValidID(id) {
 		return id
 	}
@@ -81,6 +89,9 @@ func PastTurn(a *Actor, position ident.Position) (*pb.Record, error) {
 	}
 	return nil, nil
 }
+
+// MarksEvents reports whether a redo's record may name its event, and so leave stand-ins.
+func MarksEvents(a *Actor) bool { return a.s.mayWrite(api.RetriesVersion) }
 
 // Found is a turn that a search has chosen.
 type Found struct {

@@ -51,7 +51,7 @@ type outgoing struct {
 }
 
 func (d *Draft) outgoingOf(t *Turn) outgoing {
-	if t.Record.Id != "" {
+	if t.Record.Id != "" && t.Record.RedoOf == 0 { // a redo is no news, whenever it comes
 		return outgoing{t, d.actor.address, d.actor.s.markOfNews()}
 	}
 	return outgoing{t, d.actor.address, t.MailScope.GetAfterReleaseMs()}

@@ -86,7 +86,7 @@ func (d *Draft) consume(t *Turn) error {
 		if !t.KeepID {
 			d.waive(r.Message)
 		}
-		return d.raiseEpoch(t.Producer)
+		return errors.Join(d.raiseEpoch(t.Producer), markEvent(d, t))
 	case r.From != "":
 		if err := d.receive(Piece{t.Number, t.MailCause, r, t.MailScope, t.News}, t.Position, t.Parked); err != nil {
 			return err

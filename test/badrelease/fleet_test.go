@@ -33,11 +33,15 @@ type scan struct {
 	Code  string
 	Cents int
 	Takes time.Duration
+
+	Ends, Erases bool `json:",omitempty"`
+	Pays         bool `json:",omitempty"` // its wallet calls a bank that no node provides
 }
 
 // charge hides its amount from JSON, so a redo that went by the history's body would charge nothing.
 type charge struct {
-	Cents int `json:"-" store:"cents"`
+	Cents int  `json:"-" store:"cents"`
+	Pays  bool `json:",omitempty"`
 }
 
 // The bad build has these handlers in their place.
@@ -50,9 +54,9 @@ func (m badScan) Apply(t *actor.Turn[crate]) error {
 	if m.Code == "LOAD" {
 		return errors.New("no such code")
 	} else if m.Cents > 0 {
-		actor.Send(t, actor.Key[wallet](t.Key()), badCharge{m.Cents})
+		actor.Send(t, actor.Key[wallet](t.Key()), badCharge{Cents: m.Cents})
 	}
-	return scan{Code: m.Code}.Apply(t)
+	return scan{Code: m.Code, Ends: m.Ends}.Apply(t)
 }
 
 func (badCharge) Apply(*actor.Turn[wallet]) error { return errors.New("closed") }
@@ -65,23 +69,35 @@ func (m scan) Apply(t *actor.Turn[crate]) error {
 	case m.Code == "JUNK":
 		return errors.New("no such code")
 	case m.Cents > 0:
-		actor.Send(t, actor.Key[wallet](t.Key()), charge{m.Cents})
+		actor.Send(t, actor.Key[wallet](t.Key()), charge{m.Cents, m.Pays})
 	}
 	t.State.Scans++
+	if m.Erases {
+		t.Erase()
+	} else if m.Ends {
+		t.End()
+	}
 	return nil
 }
 
 func (m charge) Apply(t *actor.Turn[wallet]) error {
 	t.State.Cents += m.Cents
+	if m.Pays {
+		actor.Call(t, actor.Service[int, int]("bank"), m.Cents, paid{})
+	}
 	return nil
 }
 
+type paid struct{}
+
+func (paid) Resume(*actor.Turn[wallet], int, error) error { return nil }
+
 var types = []actor.Definition{
-	actor.Define("crate", actor.On[scan]("scan")).WithFeed(), actor.Define("wallet", actor.On[charge]("charge")),
+	actor.Define("crate", actor.On[scan]("scan")).WithFeed(), actor.Define("wallet", actor.On[charge]("charge"), actor.OnAnswer[paid]("paid")),
 }
 
 var badTypes = []actor.Definition{
-	actor.Define("crate", actor.On[badScan]("scan")).WithFeed(), actor.Define("wallet", actor.On[badCharge]("charge")),
+	actor.Define("crate", actor.On[badScan]("scan")).WithFeed(), actor.Define("wallet", actor.On[badCharge]("charge"), actor.OnAnswer[paid]("paid")),
 }
 
 // fleet is three nodes.

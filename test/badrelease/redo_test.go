@@ -134,6 +134,7 @@ func TestRedoGuessesNothing(t *testing.T) {
 			f.wantRedo(other, http.StatusNotFound)
 
 			request, _ := http.NewRequest(http.MethodDelete, f.Nodes[0].URL+"/v1/actors/"+orderFor(turn).Actor, nil)
+			request.Header.Set(api.HeaderID, "erase")
 			response, err := f.HTTP.Do(request)
 			f.Must(err)
 			f.Must(response.Body.Close())
@@ -143,7 +144,8 @@ func TestRedoGuessesNothing(t *testing.T) {
 			}
 		}
 		f.wantBooks(1, 0)
-		for _, query := range []string{"type=crate&biuld=0bad0bad", "type=crate&build=bad", "type=crate&outcome=lost", "type=crate&since_ms=x"} {
+		for _, query := range []string{"type=crate&biuld=0bad0bad", "type=crate&build=bad", "type=crate&outcome=lost", "type=crate&since_ms=x",
+			"type=crate&build=%BAD%", "type=crate&build=0badc0de;outcome=refused"} {
 			if status, body := f.Nodes[0].Get("/v1/turns?" + query); status != http.StatusBadRequest {
 				t.Errorf("%s got %d: %s", query, status, body)
 			}

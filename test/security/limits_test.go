@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"encoding/base64"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"regexp"
 	"runtime"
@@ -46,7 +47,12 @@ type scan struct {
 	ID    string `json:"id"`
 }
 
-func (scan) Apply(*actor.Turn[crate]) error { return nil }
+func (m scan) Apply(t *actor.Turn[crate]) error {
+	if m.ID == "once weighed" && t.State.Kilos == 0 {
+		return errors.New("it has not been weighed")
+	}
+	return nil
+}
 
 // ask makes a request of each node in turn, so that most are passed on to a host.
 func ask[T any](w *world, as api.Credentials, line, body string) (answer T) {
@@ -190,6 +196,20 @@ func TestEachSendIsJudgedAndItsTurnNamesItsToken(t *testing.T) {
 			if fmt.Sprint(names) != "[carrier carrier carrier carrier admin]" {
 				w.Errorf("%s names %q", line, names)
 			}
+		}
+	})
+}
+
+func TestRedoNamesTheTokenOfItsMessage(t *testing.T) {
+	run(t, true, func(w *world) {
+		const history = "GET /v1/actors/crate/ours/history"
+		carrier := w.token(api.Grant{Name: "carrier", Roles: []api.Role{api.RoleSend}}, time.Time{})
+		w.expect(carrier, "POST "+w.nodes[0].url+"/v1/webhooks/crate/scan", `{"crate": "ours", "id": "once weighed"}`, 422)
+		ask[api.Ack](w, w.admin, "POST /v1/actors/crate/ours/weigh", `{"kilos": 1}`)
+		refused := ask[api.History](w, w.admin, history, "").Turns[0]
+		ask[api.Redone](w, w.admin, "POST /v1/redo", fmt.Sprintf(`{"actor": "crate/ours", "position": 1, "token": %d}`, refused.Token))
+		if redo := ask[api.History](w, w.admin, history, "").Turns[2]; redo.SentBy != "carrier" {
+			w.Errorf("the redo is %+v", redo)
 		}
 	})
 }

@@ -121,6 +121,8 @@ type Send struct {
 	Trace string `json:"traceparent,omitempty"`
 	// Producer is the one that came with it, if any.
 	Producer Producer `json:"-"`
+	// Retries is likewise. See [HeaderRetries].
+	Retries string `json:"-"`
 	// Caller is the gateway's to set.
 	Caller Caller `json:"-"`
 	// AfterRefusal is too. It says that the caller has just had a 429, perhaps for the send named by After.

@@ -15,8 +15,9 @@ import (
 
 // ChainsType is [FrameType] for a client that keeps several chains of an actor under way. Each send has more fields:
 //
-//	send = type, key, message, id, after, body, producer, more, and unless that is empty: attempt, place
+//	send = type, key, message, id, after, body, source, more, and unless that is empty: attempt, place
 //
+// Source has its producer, if any, and from [RetriesVersion] on it may go on with a line feed and [Send.Retries].
 // More is the rest of what it comes after, with a line feed between the ids. Attempt and place are a [Sent].
 // The answer is a frame of results, or of [EarlyType].
 const ChainsType = "application/vnd.keelhaul.batch.v2"
@@ -61,11 +62,14 @@ func RequestAt(place uint64) uint64 { return place + 1 }
 // AppendChained adds a send to a frame of [ChainsType].
 func (s *Send) AppendChained(frame []byte) []byte {
 	frame = s.AppendFrame(frame)
-	if s.Producer == (Producer{}) {
-		frame = appendField(frame, "")
-	} else {
-		frame = appendField(frame, s.Producer.String())
+	source := ""
+	if s.Producer != (Producer{}) {
+		source = s.Producer.String()
 	}
+	if s.Retries != "" {
+		source += "\n" + s.Retries
+	}
+	frame = appendField(frame, source)
 	frame = appendField(frame, strings.Join(s.MoreAfter, "\n"))
 	if len(s.MoreAfter) == 0 {
 		return frame
@@ -75,15 +79,16 @@ func (s *Send) AppendChained(frame []byte) []byte {
 
 // DecodeChains is [DecodeSends] for [ChainsType].
 func DecodeChains(frame []byte) ([]*Send, *Error) {
-	named, producerText, producer := 0, "", Producer{}
+	named, source, producer, retries := 0, "", Producer{}, ""
 	return decodeSends(frame, func(r *frameReader, s *Send) {
-		if text := r.text(producerText); text != producerText {
+		if text := r.text(source); text != source {
 			var bad *Error
-			producerText = text
+			source = text
+			text, retries, _ = strings.Cut(text, "\n")
 			producer, bad = ParseProducer(text)
 			r.broken = r.broken || bad != nil
 		}
-		s.Producer = producer
+		s.Producer, s.Retries = producer, retries
 		more := r.field()
 		if len(more) == 0 {
 			return

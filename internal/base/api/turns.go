@@ -83,6 +83,8 @@ type Redo struct {
 	Actor    string         `json:"actor"` // type/key
 	Position ident.Position `json:"position"`
 	Token    ident.Token    `json:"token"`
+	// Anyway is the operator's word that the redo may erase or end the actor in spite of its later turns, or bring it back.
+	Anyway bool `json:"anyway,omitempty"`
 }
 
 // Redone answers it with the turn that has applied the message. Duplicate says that an earlier request took that turn.

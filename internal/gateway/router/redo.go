@@ -48,7 +48,7 @@ func (r *Router) Redo(ctx context.Context, a ident.Actor, order api.Redo) (api.R
 	if err := readyForRedo(r); err != nil {
 		return api.Redone{}, err
 	}
-	work := &pb.Redo{Position: uint64(order.Position), Token: uint64(order.Token)}
+	work := &pb.Redo{Position: uint64(order.Position), Token: uint64(order.Token), Anyway: order.Anyway}
 	answer, err := r.await(ctx, &pb.Request{Type: a.Type, Key: a.Key, Work: &pb.Request_Redo{Redo: work}})
 	return api.Redone{
 		Position: ident.Position(answer.GetPosition()), Token: ident.Token(answer.GetToken()), Duplicate: answer.GetDuplicate(),
@@ -71,8 +71,9 @@ func serveSearch(r *Router, request *pb.Request, deadline time.Time, done func(*
 }
 
 func serveRedo(r *Router, request *pb.Request, done func(*pb.Answer)) {
-	position, token := ident.Position(request.GetRedo().Position), ident.Token(request.GetRedo().Token)
-	host.Redo(r.Host, actorOf(request), position, token, func(ack api.Ack, err error) {
+	work := request.GetRedo()
+	order := api.Redo{Position: ident.Position(work.Position), Token: ident.Token(work.Token), Anyway: work.Anyway}
+	host.Redo(r.Host, actorOf(request), order, func(ack api.Ack, err error) {
 		ack.Reply = nil
 		done(acknowledgement(ack, err))
 	})

@@ -91,7 +91,7 @@ func encodeSend(s *api.Send) *pb.Request {
 		After: s.After, MoreAfter: s.MoreAfter, AfterRequests: s.AfterRequests, AfterRefusal: s.AfterRefusal,
 		Sender: s.Attempt.Sender, Attempt: s.Attempt.Number, Settle: s.Attempt.Settle, History: uint64(s.History),
 		OldDoubtSeconds: uint32(min(math.Ceil(s.OldDoubt.Seconds()), math.MaxUint32)), IfState: s.IfState,
-		ProducerStream: s.Producer.Stream, ProducerEpoch: s.Producer.Epoch,
+		ProducerStream: s.Producer.Stream, ProducerEpoch: s.Producer.Epoch, Retries: s.Retries,
 	}
 	return &pb.Request{Type: s.Type, Key: s.Key, Caller: s.Caller.Token, Batch: s.Caller.Batch, Work: &pb.Request_Send{Send: send}}
 }
@@ -104,6 +104,6 @@ func decodeSend(request *pb.Request) *api.Send {
 		After: s.After, MoreAfter: s.MoreAfter, AfterRequests: s.AfterRequests, AfterRefusal: s.AfterRefusal,
 		Attempt:  api.Attempt{Sender: s.Sender, Number: s.Attempt, Settle: s.Settle},
 		OldDoubt: time.Duration(s.OldDoubtSeconds) * time.Second, IfState: s.IfState,
-		Producer: api.Producer{Stream: s.ProducerStream, Epoch: s.ProducerEpoch},
+		Producer: api.Producer{Stream: s.ProducerStream, Epoch: s.ProducerEpoch}, Retries: s.Retries,
 	}
 }

@@ -612,6 +612,7 @@ type Send struct {
 	// An api.Producer, from cluster version 12.
 	ProducerStream uint64 `protobuf:"fixed64,277,opt,name=producer_stream,json=producerStream,proto3" json:"producer_stream,omitempty"`
 	ProducerEpoch  uint64 `protobuf:"varint,278,opt,name=producer_epoch,json=producerEpoch,proto3" json:"producer_epoch,omitempty"`
+	Retries        string `protobuf:"bytes,625,opt,name=retries,proto3" json:"retries,omitempty"` // api.Send.Retries, from cluster version 14
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -763,6 +764,13 @@ func (x *Send) GetProducerEpoch() uint64 {
 		return x.ProducerEpoch
 	}
 	return 0
+}
+
+func (x *Send) GetRetries() string {
+	if x != nil {
+		return x.Retries
+	}
+	return ""
 }
 
 type Delivery struct {
@@ -1452,6 +1460,7 @@ type Redo struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	Token         uint64                 `protobuf:"varint,2,opt,name=token,proto3" json:"token,omitempty"`
+	Anyway        bool                   `protobuf:"varint,625,opt,name=anyway,proto3" json:"anyway,omitempty"` // api.Redo.Anyway, which a release before cluster version 14 takes for granted
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1498,6 +1507,13 @@ func (x *Redo) GetToken() uint64 {
 		return x.Token
 	}
 	return 0
+}
+
+func (x *Redo) GetAnyway() bool {
+	if x != nil {
+		return x.Anyway
+	}
+	return false
 }
 
 // ListCalls asks for a page of a shard's pending calls.
@@ -2710,7 +2726,7 @@ const file_internal_gateway_router_routerpb_router_proto_rawDesc = "" +
 	"\avisible\x18\xff\x01 \x03(\tR\avisible\x12&\n" +
 	"\x0ereader_outline\x18\xa2\x02 \x01(\x06R\rreaderOutlineB\x06\n" +
 	"\x04workB\b\n" +
-	"\x06_slice\"\xf4\x03\n" +
+	"\x06_slice\"\x8f\x04\n" +
 	"\x04Send\x12\x18\n" +
 	"\amessage\x18\x01 \x01(\tR\amessage\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x14\n" +
@@ -2730,7 +2746,8 @@ const file_internal_gateway_router_routerpb_router_proto_rawDesc = "" +
 	"\ahistory\x18\x93\x02 \x01(\x06R\ahistory\x12\x1a\n" +
 	"\bif_state\x18\x94\x02 \x01(\bR\aifState\x12(\n" +
 	"\x0fproducer_stream\x18\x95\x02 \x01(\x06R\x0eproducerStream\x12&\n" +
-	"\x0eproducer_epoch\x18\x96\x02 \x01(\x04R\rproducerEpoch\"\xe0\x01\n" +
+	"\x0eproducer_epoch\x18\x96\x02 \x01(\x04R\rproducerEpoch\x12\x19\n" +
+	"\aretries\x18\xf1\x04 \x01(\tR\aretries\"\xe0\x01\n" +
 	"\bDelivery\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12*\n" +
 	"\x04mail\x18\x02 \x03(\v2\x16.keelhaul.journal.MailR\x04mail\x12!\n" +
@@ -2778,10 +2795,11 @@ const file_internal_gateway_router_routerpb_router_proto_rawDesc = "" +
 	"\x04from\x18\x02 \x01(\fR\x04from\"-\n" +
 	"\x05Usage\x12\x10\n" +
 	"\x03nth\x18\x01 \x01(\rR\x03nth\x12\x12\n" +
-	"\x04from\x18\x02 \x01(\fR\x04from\"8\n" +
+	"\x04from\x18\x02 \x01(\fR\x04from\"Q\n" +
 	"\x04Redo\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\x04R\x05token\"M\n" +
+	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x17\n" +
+	"\x06anyway\x18\xf1\x04 \x01(\bR\x06anyway\"M\n" +
 	"\tListCalls\x12\x18\n" +
 	"\afailing\x18\x01 \x01(\bR\afailing\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\fR\x04from\x12\x12\n" +

@@ -619,6 +619,15 @@ func (m *Send) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Retries) > 0 {
+		i -= len(m.Retries)
+		copy(dAtA[i:], m.Retries)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Retries)))
+		i--
+		dAtA[i] = 0x27
+		i--
+		dAtA[i] = 0x8a
+	}
 	if m.ProducerEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProducerEpoch))
 		i--
@@ -1418,6 +1427,18 @@ func (m *Redo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Anyway {
+		i--
+		if m.Anyway {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x27
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.Token != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Token))
@@ -2904,6 +2925,10 @@ func (m *Send) SizeVT() (n int) {
 	if m.ProducerEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ProducerEpoch))
 	}
+	l = len(m.Retries)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3156,6 +3181,9 @@ func (m *Redo) SizeVT() (n int) {
 	}
 	if m.Token != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Token))
+	}
+	if m.Anyway {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5219,6 +5247,38 @@ func (m *Send) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 625:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Retries", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Retries = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6690,6 +6750,26 @@ func (m *Redo) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 625:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Anyway", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Anyway = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
