@@ -29,8 +29,8 @@ func standbyCommand(conn *connection, term *terminal) *cobra.Command {
 program. They load the archive in PLACE, with their own credentials, and then keep up with
 its newest cut. They serve nothing until "keelhaul promote". The command may be repeated.
 
-The primary must be running, to agree. From then on, if all its nodes restart, they wait
-until they can read in the archive that no standby has been promoted.
+The primary must be running, to agree. From then on it works only for three minutes after
+it last wrote to the archive, so that it cannot work beside a standby that is promoted.
 
 With --delay they stay that far behind, so that "promote --at" can quickly go back to before
 a mistake. A promotion to the newest cut must then first apply that much.`,
@@ -107,7 +107,9 @@ func awaitStandby(ctx context.Context, conn *connection, log io.Writer, done fun
 			return s, errors.New("another standby has been promoted")
 		case err == nil:
 			waiting = fmt.Sprintf("the shards to reach the cut; %d of %d are loading a base", s.Loading, s.Shards)
-			if s.State == api.StandbyAsking {
+			if s.Loading == 0 && s.State == api.StandbyPromoting && len(s.Troubles) > 0 {
+				waiting = "the standby to open"
+			} else if s.State == api.StandbyAsking {
 				waiting = "the primary to agree, which needs it to run and make cuts"
 			}
 			if len(s.Troubles) > 0 {
@@ -177,23 +179,28 @@ func promoteCommand(conn *connection, term *terminal) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "promote",
 		Short: "Make a standby its primary's successor",
-		Long: `Promote seals the archive, and opens the standby at its newest cut. All that the primary
-did after that cut is lost, and calls are held until "keelhaul calls release". It cannot
-be undone. Once the seal is written the standby needs no command, and this may be repeated.
-A cluster that serves already refuses it, unless --replaces names the primary that it had.
+		Long: `Promote checks that every shard can reach the newest cut, seals the archive, and opens the
+standby there. All that the primary did after that cut is lost, and calls are held until
+"keelhaul calls release". It cannot be undone. Once the seal is written the standby needs no
+command, and this may be repeated with the same --at and --release-calls. A cluster that
+serves already refuses it, unless --replaces names the primary that it had.
 
-The primary stops for good when it reads the seal, but one that runs and cannot reach the
-archive goes on working. So stop all of its nodes, or make sure that they are down, and
-say so with --primary-is-down. Without that, promote only shows what it would lose.`,
-		Example: "  keelhaul --url https://west-1:7700 promote --primary-is-down",
+With --await-primary the standby opens once the primary has confirmed the seal, or its lease
+has run out, which is 190 s after it last wrote to the archive. If you have stopped all of its
+nodes yourself, say so with --primary-is-down, and it opens at once. With neither, promote
+only shows what it would lose.
+
+A primary that still writes to the archive is sealed off only by --await-primary with --at.`,
+		Example: "  keelhaul --url https://west-1:7700 promote --await-primary",
 		Args:    cobra.NoArgs,
 	}
 	flags := cmd.Flags()
+	flags.BoolVar(&request.AwaitPrimary, "await-primary", false, "open once the primary is sure to have stopped")
 	flags.BoolVar(&request.PrimaryIsDown, "primary-is-down", false, "your word that no node of the primary runs")
 	flags.BoolVar(&request.ReleaseCalls, "release-calls", false,
 		"let calls leave at once, although some may repeat those of lost turns")
 	flags.StringVar(&request.Replaces, "replaces", "", "the `id` of the primary, which must be this standby's")
-	flags.DurationVar(&wait, "wait", 10*time.Minute, "how long to wait for the cluster to serve")
+	flags.DurationVar(&wait, "wait", 10*time.Minute, "how long to wait for the checks, and then for the cluster to serve")
 	cut.addAt(flags)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if !cut.at.IsZero() && !cut.at.Equal(archive.Latest) {
@@ -209,20 +216,35 @@ say so with --primary-is-down. Without that, promote only shows what it would lo
 			showStandby(table, s)
 			_ = table.Flush() // as with any other line of the log
 		}
-		if !request.PrimaryIsDown {
-			return usagef("nothing was done; stop every node of the primary, and then add --primary-is-down")
+		if !request.PrimaryIsDown && !request.AwaitPrimary {
+			return usagef("nothing was done; add --await-primary, or if you have stopped every node of the primary, " +
+				"--primary-is-down")
 		}
 		return promote(cmd.Context(), conn, term, request, wait)
 	}
 	return cmd
 }
 
+// sealArchive asks again for as long as the standby is checking that it can open.
+func sealArchive(ctx context.Context, conn *connection, log io.Writer, request api.Promote,
+	wait time.Duration) (cut api.CutTimes, _ error) {
+	conn.timeout = max(conn.timeout, api.PromotionTimeout+time.Second)
+	for giveUp := time.Now().Add(wait); ; {
+		err := conn.insist(ctx, func(time.Time) error {
+			return conn.call(ctx, http.MethodPost, "/v1/standby/promote", request, &cut)
+		})
+		problem, ok := errors.AsType[*api.Error](err)
+		if !ok || !strings.HasPrefix(problem.Detail, api.PromotionAwaits) || time.Now().After(giveUp) || ctx.Err() != nil {
+			return cut, err
+		}
+		fmt.Fprintln(log, "Waiting for", strings.TrimPrefix(problem.Detail, api.PromotionAwaits))
+	}
+}
+
 func promote(ctx context.Context, conn *connection, term *terminal, request api.Promote, wait time.Duration) error {
 	began := time.Now()
-	var cut api.CutTimes
-	if err := conn.insist(ctx, func(time.Time) error {
-		return conn.call(ctx, http.MethodPost, "/v1/standby/promote", request, &cut)
-	}); err != nil {
+	cut, err := sealArchive(ctx, conn, term.log, request, wait)
+	if err != nil {
 		return err
 	}
 	fmt.Fprintf(term.log, "The archive is sealed. The cut has all that was acknowledged before %s.\n", stampMs(cut.FromMs))

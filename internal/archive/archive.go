@@ -6,6 +6,7 @@
 //	bases/N-/    all rows of one shard, from which its entries in record N and later go on
 //	origins/     the cluster's settings and schemas
 //	pruned/      how far back the archive still reaches
+//	pins/        the cuts that promotions are about to seal
 //	marks/       by which a node knows that it sees the place that the others do
 //	standby      by which a standby asks the cluster to agree to it
 //	stopped/     by which a standby learns that the cluster which it has sealed off works no more

@@ -62,7 +62,8 @@ func (a *Archive) prunedNotes(ctx context.Context) ([]string, error) {
 }
 
 // Prune deletes what is needed only for times more than the archive's Keep before now. So the newest cut
-// always stays. It may run beside the cluster, be interrupted, and be repeated. It counts what it has deleted.
+// always stays, and so does one that a promotion has chosen.
+// It may run beside the cluster, be interrupted, and be repeated. It counts what it has deleted.
 func (a *Archive) Prune(ctx context.Context, now time.Time) (deleted int, err error) {
 	newest, err := a.Newest(ctx)
 	if err != nil {
@@ -76,7 +77,11 @@ func (a *Archive) Prune(ctx context.Context, now time.Time) (deleted int, err er
 	if err != nil {
 		return 0, err
 	}
-	kept, err := a.CutAt(ctx, now.Add(-newest.Schedule.Keep()))
+	until := now.Add(-newest.Schedule.Keep())
+	if seal := newest.Seal; seal != nil && seal.Cut.Until.Before(until) { // so that its cut is still offered
+		until = seal.Cut.Until
+	}
+	kept, err := a.CutAt(ctx, until)
 	if errors.Is(err, ErrNoCut) && firstCut != 0 {
 		kept, err = a.Record(ctx, firstCut) // an earlier run may not have finished
 	}
@@ -93,6 +98,9 @@ func (a *Archive) Prune(ctx context.Context, now time.Time) (deleted int, err er
 	// The note comes first, so that no cut is ever offered that has lost something.
 	note := fmt.Sprintf("%s%012d-", prunedDir, kept.Number)
 	if _, err := a.put(ctx, note+"begun", a.encode(oldest)); err != nil {
+		return 0, err
+	}
+	if base, err = a.baseForPromotions(ctx, base, newest, now); err != nil {
 		return 0, err
 	}
 	if deleted, err = a.deleteBelow(ctx, base.Record, newest.Seals); err != nil {

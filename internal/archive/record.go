@@ -154,6 +154,8 @@ type Seal struct {
 	Cut       Cut           `json:"cut"`
 	// ReleaseCalls has the successor open without a hold.
 	ReleaseCalls bool `json:"release_calls,omitempty"`
+	// AwaitsStop has it open only once the cluster's [Lease] is over, or the cluster is noted to have stopped.
+	AwaitsStop bool `json:"awaits_stop,omitempty"`
 }
 
 // Repeated returns a record that follows this one, and adds nothing.

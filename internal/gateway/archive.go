@@ -71,6 +71,9 @@ func promoteStandby(archive Archive) func(*exchange) error {
 		if err := x.readOrder(&request, `{"primary_is_down": true, "at_ms": N, "release_calls": false}`); err != nil {
 			return err
 		}
+		if len(x.r.Header[api.HeaderTimeout]) == 0 {
+			x.work = x.work.Add(api.PromotionTimeout - api.DefaultTimeout)
+		}
 		ctx, cancel := x.workContext()
 		defer cancel()
 		sealed, err := archive.Promote(ctx, request)

@@ -54,7 +54,7 @@ func (l *life) hasWorkers() bool { return l.cfg.Trouble == nil || l.cfg.Trouble(
 
 // sound is all that it takes to lead the directory, which must have a leader before a new release can register.
 func (l *life) sound() bool {
-	return l.active.Load() && !l.leaving.Load() && !l.stalled.Load() && l.members.InMajority()
+	return l.active.Load() && !l.leaving.Load() && !l.stalled.Load() && l.members.InMajority() && !l.standby.Blind()
 }
 
 // Willing reports what gossip says of a node's fitness.

@@ -51,6 +51,9 @@ func (s schemas) Record(ctx context.Context) (json.RawMessage, error) {
 }
 
 func (s schemas) Forget(ctx context.Context, f api.Forget) (json.RawMessage, error) {
+	if t := s.life.directory.Table(); t != nil && t.StandsBy() {
+		return nil, directory.RefusedByStandby()
+	}
 	census := gate.Census(s.life.router.Census)
 	if f.Force {
 		census = nil

@@ -45,7 +45,9 @@ func (s *story) wantNoHost(d time.Duration) {
 
 func (s *story) fences() (sum float64) {
 	for _, n := range s.primaries() {
-		sum += gauge(n, "keelhaul_host_fences_total")
+		if n != s.down {
+			sum += gauge(n, "keelhaul_host_fences_total")
+		}
 	}
 	return sum
 }

@@ -293,7 +293,7 @@ func TestAPrimaryThatRunsStopsAtTheSeal(t *testing.T) {
 	tell(t, nil, func(s *story) {
 		s.start(`"cut_every_ms": 20000`)
 		w := s.standby(1, 0, nil)
-		w.want(http.StatusOK, "", http.MethodPost, promotePath, "", isDown)
+		w.want(http.StatusOK, "", http.MethodPost, promotePath, "", isDown) // between two records
 		time.Sleep(2100 * time.Millisecond)
 		s.wantClosed("promoted in place of this one")
 		s.wantFinding("succeeded", "has stopped")

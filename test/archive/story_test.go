@@ -30,6 +30,7 @@ type story struct {
 	t       *testing.T
 	bucket  *membucket.Bucket
 	archive *archive.Archive
+	down    *memcluster.Node // one that stays so
 	sent    int
 	ids     string // what the ids of its sends begin with, after "id-"
 }

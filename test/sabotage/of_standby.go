@@ -86,8 +86,9 @@ var _ = guard([]safeguard{
 	{
 		name: "standby: a promotion needs the operator's word",
 		file: "internal/archive/standby/promote.go",
-		find: "if !asked.PrimaryIsDown {", put: "if !BROKEN && !asked.PrimaryIsDown {",
-		pkg: "test/archive", test: "TestAStandbyServesOnlyOnceItIsPromoted",
+		find: "if !asked.PrimaryIsDown && !asked.AwaitPrimary {",
+		put:  "if !BROKEN && !asked.PrimaryIsDown && !asked.AwaitPrimary {",
+		pkg:  "test/archive", test: "TestAStandbyServesOnlyOnceItIsPromoted",
 		unseen: noStandby,
 	},
 	{
@@ -99,7 +100,7 @@ var _ = guard([]safeguard{
 	},
 	{
 		name: "standby: a promotion needs the primary to have agreed",
-		file: "internal/archive/standby/promote.go",
+		file: "internal/archive/standby/promotion.go",
 		find: "case !last.Followed:", put: "case !BROKEN && !last.Followed:",
 		pkg: "test/archive", test: "TestAStandbyCountsOnceItsPrimaryHasAgreed",
 		unseen: noStandby,
@@ -136,10 +137,31 @@ var _ = guard([]safeguard{
 		unseen: noStandby,
 	},
 	{
-		name: "standby: no seal names a cut that is known to be damaged",
-		file: "internal/archive/standby/promote.go",
-		find: "case damaged >= 0:", put: "case !BROKEN && damaged >= 0:",
-		pkg: "test/archive", test: "TestAStandbyGetsPastDamageByTheNextBase",
+		name: "standby: no seal names a cut that a shard cannot reach",
+		file: "internal/archive/standby/promotion.go",
+		find: "if err := p.checkShards(ctx); err != nil {", put: "if err := p.checkShards(ctx); err != nil && !BROKEN {",
+		pkg: "test/archive", test: "TestNoCutIsSealedThatAShardCannotReach",
+		unseen: noStandby,
+	},
+	{
+		name: "standby: no rows are given up for a base that has not been read",
+		file: "internal/archive/standby/follower.go",
+		find: "&& !checked {", put: "&& !checked && !BROKEN {",
+		pkg: "test/archive", test: "TestAStandbyKeepsItsRowsUntilItHasReadTheNextBase",
+		unseen: noStandby,
+	},
+	{
+		name: "standby: it opens only once the primary has stopped",
+		file: "internal/archive/standby/coordinator.go",
+		find: "} else if !v.primaryStopped {", put: "} else if !BROKEN && !v.primaryStopped {",
+		pkg: "test/archive", test: "TestTwoClustersNeverBothAcknowledge",
+		unseen: noStandby,
+	},
+	{
+		name: "standby: a pruning leaves the cut of a promotion",
+		file: "internal/archive/pin.go",
+		find: "needed != nil && needed.Record < base.Record {", put: "!BROKEN && needed != nil && needed.Record < base.Record {",
+		pkg: "test/archive", test: "TestAPruningLeavesTheCutOfAPromotion",
 		unseen: noStandby,
 	},
 	{

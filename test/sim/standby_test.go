@@ -308,7 +308,7 @@ func rowsOf(d *store.Disk, r ident.Range) membucket.Rows {
 
 func (s *simulation) promote() error {
 	order := api.Promote{PrimaryIsDown: true, ReleaseCalls: true, Replaces: s.standbyOf}
-	return s.request(http.MethodPost, s.machines[0].url()+"/v1/standby/promote", 5*time.Second, order, nil)
+	return s.request(http.MethodPost, s.machines[0].url()+"/v1/standby/promote", 10*time.Second, order, nil)
 }
 
 func (f *followed) promoteUnderAFault() error {

@@ -6,9 +6,10 @@
 //   - Every node watches the archive for the cut to aim at (watcher.go).
 //   - Each shard's leader proposes a base and then the archived entries, one for one, and the ordinary machine applies
 //     them on every replica. The machine stops at the cut (follower.go, and package journal's standby.go).
-//   - A promotion writes a seal as the archive's next record (promote.go). All that follows needs no operator.
+//   - A promotion has every shard check that it can reach the cut (check.go), and then writes a seal as the archive's
+//     next record (promotion.go). All that follows needs no operator.
 //   - The directory's leader copies the primary's settings and splits. Once every shard has reached the
-//     sealed cut, it ends the restore (coordinator.go).
+//     sealed cut, and the primary has stopped, it ends the restore (coordinator.go).
 //
 // Whatever a shard has, it can reach any cut by loading that cut's base. That is the one answer to a new generation,
 // to a log that was pruned or damaged, and to a seal that names an earlier cut.
@@ -21,11 +22,13 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/keelhaul/keelhaul/internal/archive"
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/env"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
@@ -61,7 +64,10 @@ type Config struct {
 type Agent struct {
 	cfg     Config
 	watcher *watcher
+	sight   *sight
 	loading chan struct{} // bounds the parts of bases that are in memory
+
+	coordinators atomic.Int32
 
 	mu        sync.Mutex
 	followers map[*follower]bool
@@ -75,8 +81,11 @@ func New(c Config) *Agent {
 	a := &Agent{
 		cfg: c, watcher: newWatcher(c), loading: make(chan struct{}, partsAtOnce), followers: map[*follower]bool{},
 	}
-	c.Transport.HandleCall(transport.KindStandby, func(_ ident.Node, _ []byte, reply func([]byte)) {
-		encoded, _ := json.Marshal(a.account()) // plain structs
+	a.sight = &sight{Config: c, watcher: a.watcher, ask: a.ask}
+	c.Transport.HandleCall(transport.KindStandby, func(_ ident.Node, payload []byte, reply func([]byte)) {
+		var q question
+		_ = json.Unmarshal(payload, &q)          // a node of cluster version 13 sends none
+		encoded, _ := json.Marshal(a.account(q)) // plain structs
 		reply(encoded)
 	})
 	promauto.With(c.Env.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
@@ -100,13 +109,21 @@ func (a *Agent) Run(ctx context.Context) {
 			return
 		}
 	}
+	var both sync.WaitGroup
+	both.Go(func() { a.whileStandingBy(ctx, a.sight.run) })
 	a.whileStandingBy(ctx, a.watcher.run)
+	both.Wait()
 }
+
+// Blind reports whether the node is in a standby, and cannot read the archive although its peers can.
+func (a *Agent) Blind() bool { return a.sight.blind.Load() }
 
 // Lead does what the leader of a group owes a standby. It returns once the lead or the standing by is over.
 func (a *Agent) Lead(l *replication.Lead) {
 	if l.Descriptor().Shard == ident.Directory {
 		c := &coordinator{Config: a.cfg, watcher: a.watcher, survey: a.survey}
+		a.coordinators.Add(1)
+		defer a.coordinators.Add(-1)
 		a.whileStandingBy(l.Context(), c.run)
 		return
 	}
@@ -142,23 +159,36 @@ func (a *Agent) whileStandingBy(ctx context.Context, work func(context.Context))
 	work(ctx)
 }
 
+// question is what one node asks another. It travels as JSON.
+type question struct {
+	// Cut, unless zero, is the record of one that a promotion is about to seal: see [inquiry].
+	Cut uint64
+}
+
 // account is how one node stands. It travels as JSON.
 type account struct {
 	Shards []standing
 	// Trouble is with the archive. Unfit says why the node could not host the cut that it aims at.
 	Trouble, Unfit string
+	// Reads says that it has just read the archive, and found the record Newest.
+	Reads       bool
+	Newest      uint64
+	Coordinates bool
 }
 
-func (a *Agent) account() (own account) {
+func (a *Agent) account(q question) (own account) {
 	a.mu.Lock()
 	followers := slices.Collect(maps.Keys(a.followers))
 	a.mu.Unlock()
 	for _, f := range followers {
-		own.Shards = append(own.Shards, f.standing())
+		own.Shards = append(own.Shards, f.standing(q))
 	}
 	slices.SortFunc(own.Shards, byStart)
 	view, _ := a.watcher.look()
-	own.Trouble = view.trouble
+	own.Trouble, own.Coordinates = view.trouble, a.coordinators.Load() > 0
+	if view.newest != nil && a.watcher.reads() {
+		own.Reads, own.Newest = true, view.newest.Number
+	}
 	if view.aim != nil {
 		own.Unfit = view.aim.unfit
 	}
@@ -169,28 +199,34 @@ func (a *Agent) account() (own account) {
 const surveyTimeout = time.Second
 
 // survey asks every living node how it stands.
-func (a *Agent) survey(ctx context.Context) (s survey) {
+func (a *Agent) survey(ctx context.Context, q question) (s survey) {
+	members := a.cfg.Table().Members
+	for i, account := range a.ask(ctx, members, q) {
+		s.add(members[i].Name, account)
+	}
+	return s
+}
+
+// ask has an empty account for each member that does not answer.
+func (a *Agent) ask(ctx context.Context, members []placement.Member, q question) []account {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout+a.cfg.Transport.Slack())
 	defer cancel()
-	members := a.cfg.Table().Members
+	payload, _ := json.Marshal(q) // a plain struct
 	accounts := make([]account, len(members))
 	var asking sync.WaitGroup
 	for i, m := range members {
 		if m.ID == a.cfg.Self {
-			accounts[i] = a.account()
+			accounts[i] = a.account(q)
 		} else if a.cfg.Alive(m.ID) {
 			asking.Go(func() {
-				if answer, err := a.cfg.Transport.Call(ctx, m.ID, transport.KindStandby, nil); err == nil {
+				if answer, err := a.cfg.Transport.Call(ctx, m.ID, transport.KindStandby, payload); err == nil {
 					_ = json.Unmarshal(answer, &accounts[i]) // without it, its shards count as having no leader
 				}
 			})
 		}
 	}
 	asking.Wait()
-	for i, m := range members {
-		s.add(m.Name, accounts[i])
-	}
-	return s
+	return accounts
 }
 
 // Report is nil unless the cluster stands by.
@@ -199,7 +235,7 @@ func (a *Agent) Report() *api.StandbyReport {
 	if t == nil || !t.StandsBy() {
 		return nil
 	}
-	own, now := a.account(), a.cfg.Now().UnixMilli()
+	own, now := a.account(question{}), a.cfg.Now().UnixMilli()
 	view, _ := a.watcher.look()
 	allowed := t.Standby.DelayMs
 	if view.newest != nil {
@@ -233,7 +269,7 @@ func (a *Agent) Status(ctx context.Context) (api.StandbyStatus, error) {
 	if !t.StandsBy() {
 		return status, nil
 	}
-	s := a.survey(ctx)
+	s := a.survey(ctx, question{})
 	status.State, status.Troubles = api.StandbyFollowing, s.troubles()
 	status.Loading, status.AppliedMs = s.progress()
 	if err := s.leaderless(); err != nil {
@@ -250,6 +286,11 @@ func (a *Agent) Status(ctx context.Context) (api.StandbyStatus, error) {
 	case seal == nil:
 	case seal.Successor == t.Cluster:
 		status.State, status.Sealed = api.StandbyPromoting, timesOf(seal.Cut)
+		if !view.primaryStopped {
+			left := max(archive.LeaseOutlasted-time.Since(view.writtenBy), 0).Round(time.Second)
+			status.Troubles = append(status.Troubles, fmt.Sprintf("the primary may work for up to %v more; if you "+
+				"have stopped all of its nodes, repeat the promotion with --primary-is-down", left))
+		}
 	default:
 		status.State = api.StandbySuperseded
 	}

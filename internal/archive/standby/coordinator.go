@@ -16,7 +16,7 @@ const surveyEvery = 100 * time.Millisecond
 type coordinator struct {
 	Config
 	watcher *watcher
-	survey  func(context.Context) survey
+	survey  func(context.Context, question) survey
 
 	origin archive.Object // that it has last put in the table
 }
@@ -25,7 +25,7 @@ func (c *coordinator) run(ctx context.Context) {
 	for ctx.Err() == nil {
 		v, changed := c.watcher.look()
 		var again <-chan time.Time
-		if v.aim != nil && !c.mirror(ctx, v.aim) {
+		if v.aim != nil && !c.mirror(ctx, v) {
 			again = time.After(surveyEvery)
 		}
 		select {
@@ -36,8 +36,9 @@ func (c *coordinator) run(ctx context.Context) {
 	}
 }
 
-// mirror reports whether the table now has all that an aim asks of it.
-func (c *coordinator) mirror(ctx context.Context, to *aim) (done bool) {
+// mirror reports whether the table now has all that a view's aim asks of it.
+func (c *coordinator) mirror(ctx context.Context, v view) (done bool) {
+	to := v.aim
 	m := api.Mirror{Origin: to.origin, Edges: to.cut.Edges()}
 	if to.cut.Origin != c.origin || !slices.Equal(m.Edges, c.Table().Standby.Edges) {
 		if c.Mirror(ctx, m) != nil {
@@ -47,8 +48,10 @@ func (c *coordinator) mirror(ctx context.Context, to *aim) (done bool) {
 	}
 	if to.seal == nil {
 		return true
+	} else if !v.primaryStopped {
+		return false
 	}
-	s := c.survey(ctx)
+	s := c.survey(ctx, question{})
 	if !s.allReached(to.order) || len(s.unfit) > 0 {
 		return false
 	}

@@ -33,6 +33,7 @@ type follower struct {
 	watcher *watcher
 	loading chan struct{}
 	chunks  chunkReader
+	inquiry inquiry
 
 	mu    sync.Mutex
 	shown standing
@@ -42,14 +43,22 @@ func newFollower(c Config, l *replication.Lead, w *watcher, loading chan struct{
 	d := l.Descriptor()
 	return &follower{
 		Config: c, shard: d.Shard, slices: d.Range, journal: journal.Follow(l), watcher: w, loading: loading,
-		shown: standing{Range: d.Range, LedSinceMs: c.Now().UnixMilli()},
+		shown: standing{Range: d.Range, LedSinceMs: c.Now().UnixMilli()}, inquiry: inquiry{asked: make(chan struct{}, 1)},
 	}
 }
 
-func (f *follower) standing() standing {
+func (f *follower) standing(q question) standing {
 	f.mu.Lock()
-	defer f.mu.Unlock()
-	return f.shown
+	shown := f.shown
+	f.mu.Unlock()
+	if q.Cut == 0 {
+		return shown
+	}
+	var failure error
+	if shown.CanReach, failure = f.inquiry.ask(q.Cut); failure != nil {
+		shown.Trouble, shown.Damaged = failure.Error(), errors.Is(failure, archive.ErrDamaged)
+	}
+	return shown
 }
 
 // show publishes what has been committed.
@@ -61,7 +70,7 @@ func (f *follower) show(trouble error) {
 	if at.Reached {
 		f.shown.Reached = at.Order
 	}
-	f.shown.Trouble, f.shown.Damaged = "", errors.Is(trouble, archive.ErrDamaged)
+	f.shown.Trouble = ""
 	if trouble != nil {
 		f.shown.Trouble = trouble.Error()
 	}
@@ -70,15 +79,21 @@ func (f *follower) show(trouble error) {
 func (f *follower) run(ctx context.Context) {
 	for pause := retryAfter; ctx.Err() == nil; {
 		v, changed := f.watcher.look()
+		if cut, unanswered := f.inquiry.open(); cut != 0 && v.archive != nil && (v.aim == nil || v.aim.seal == nil) {
+			if unanswered {
+				f.inquiry.answer(cut, f.check(ctx, v.archive, cut))
+			}
+			if v.aim == nil || v.aim.order > cut {
+				f.await(ctx, changed, time.After(retryAfter))
+				continue
+			}
+		}
 		err := f.reach(ctx, v)
 		f.show(err)
 		switch {
 		case err == nil:
 			pause = retryAfter
-			select {
-			case <-changed:
-			case <-ctx.Done():
-			}
+			f.await(ctx, changed, nil)
 		case errors.Is(err, archive.ErrDamaged):
 			pause = min(2*pause, retryAtMost)
 			f.awaitSeal(ctx, v, pause)
@@ -88,13 +103,24 @@ func (f *follower) run(ctx context.Context) {
 	}
 }
 
-// awaitSeal pauses, but not for longer than it takes a promotion to choose another cut.
+func (f *follower) await(ctx context.Context, changed <-chan struct{}, again <-chan time.Time) {
+	select {
+	case <-changed:
+	case <-again:
+	case <-f.inquiry.asked:
+	case <-ctx.Done():
+	}
+}
+
+// awaitSeal pauses, but not for longer than it takes a promotion to ask about another cut, or to choose it.
 func (f *follower) awaitSeal(ctx context.Context, tried view, pause time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, pause)
 	defer cancel()
 	for v, changed := f.watcher.look(); v.aim == tried.aim || v.aim.seal == nil; v, changed = f.watcher.look() {
 		select {
 		case <-changed:
+		case <-f.inquiry.asked:
+			return
 		case <-ctx.Done():
 			return
 		}
@@ -118,16 +144,23 @@ func (f *follower) reach(ctx context.Context, v view) error {
 		return errSplitting
 	}
 	f.journal.Aim(journal.Aim{Order: v.aim.order, Epoch: cut.Cut.Epoch, CutMs: cut.Cut.From.UnixMilli()})
+	checked := f.inquiry.hasPassed(cut.Number)
 	if leadsTo(at, g, cut.Cut.Epoch) {
+		checked = false // only the log has been
 		err := f.applyLogs(ctx, v.archive, cut, g)
 		if err != nil {
 			err = errors.Join(err, f.journal.Settle(ctx))
 		}
-		if !errors.Is(err, archive.ErrDamaged) || g.Source.Base.Record <= f.journal.State().Record {
+		if !baseGetsPast(err, g, f.journal.State().Place) {
 			return err
 		}
 		f.Env.Log.Warn("a shard of the standby cannot go on with its log, and loads a later base",
 			"shard", f.shard, "why", err)
+	}
+	if at := f.journal.State(); at.Generation != 0 && at.Base == "" && !checked {
+		if err := f.checkFromBase(ctx, v.archive, cut, g); err != nil { // its rows may be the last copy
+			return err
+		}
 	}
 	if err := f.loadBase(ctx, v.archive, g); err != nil {
 		return err
@@ -146,9 +179,7 @@ func leadsTo(at journal.Followed, g archive.Generation, epoch uint64) bool {
 // loadBase replaces the shard's rows, or goes on where an earlier leader left off.
 func (f *follower) loadBase(ctx context.Context, a *archive.Archive, g archive.Generation) error {
 	base := g.Source.Base
-	reading, cancel := context.WithTimeout(ctx, storeTimeout)
-	contents, err := a.Contents(reading, base)
-	cancel()
+	contents, err := readContents(ctx, a, base)
 	if err != nil {
 		return err
 	}
@@ -156,8 +187,7 @@ func (f *follower) loadBase(ctx context.Context, a *archive.Archive, g archive.G
 		if at.CutMs != 0 {
 			f.Env.Log.Info("a shard of the standby gives up its rows for a base", "shard", f.shard, "base", base.Name)
 		}
-		from := journal.Place{Generation: g.Logs()[0].Generation, Position: base.At, Record: base.Record}
-		f.journal.BeginBase(base.Name, contents.Meta, from)
+		f.journal.BeginBase(base.Name, contents.Meta, placeOfBase(g))
 		if err := f.journal.Settle(ctx); err != nil {
 			return err
 		}
@@ -172,7 +202,17 @@ func (f *follower) loadBase(ctx context.Context, a *archive.Archive, g archive.G
 	return f.journal.Settle(ctx)
 }
 
-func (f *follower) loadPart(ctx context.Context, a *archive.Archive, part archive.Object) error {
+func placeOfBase(g archive.Generation) journal.Place {
+	return journal.Place{Generation: g.Logs()[0].Generation, Position: g.Source.Base.At, Record: g.Source.Base.Record}
+}
+
+func readContents(ctx context.Context, a *archive.Archive, base archive.Base) (archive.Contents, error) {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	return a.Contents(ctx, base)
+}
+
+func (f *follower) readPart(ctx context.Context, a *archive.Archive, part archive.Object, visit func(api.Row)) error {
 	select {
 	case f.loading <- struct{}{}:
 		defer func() { <-f.loading }()
@@ -181,6 +221,10 @@ func (f *follower) loadPart(ctx context.Context, a *archive.Archive, part archiv
 	}
 	reading, cancel := context.WithTimeout(ctx, partTimeout)
 	defer cancel()
+	return a.Rows(reading, part, visit)
+}
+
+func (f *follower) loadPart(ctx context.Context, a *archive.Archive, part archive.Object) error {
 	var page api.Rows
 	var unsent error
 	send := func() {
@@ -189,7 +233,7 @@ func (f *follower) loadPart(ctx context.Context, a *archive.Archive, part archiv
 		}
 		page = page[:0]
 	}
-	err := a.Rows(reading, part, func(row api.Row) {
+	err := f.readPart(ctx, a, part, func(row api.Row) {
 		if unsent == nil && f.slices.Contains(row.Slice()) {
 			if page = page.Append(row.Key, row.Value); len(page) >= limits.PageFull {
 				send()
@@ -242,7 +286,11 @@ func (f *follower) applyLogs(ctx context.Context, a *archive.Archive, cut *archi
 	if err := f.journal.Settle(ctx); err != nil {
 		return err
 	} else if !f.journal.AtAim() {
-		return archive.Damaged("the log of shard %d ends at entry %d, before the cut", g.Shard, c.Index)
+		return endsEarly(g, c)
 	}
 	return nil
+}
+
+func endsEarly(g archive.Generation, c *cursor) error {
+	return archive.Damaged("the log of shard %d ends at entry %d, before the cut", g.Shard, c.Index)
 }

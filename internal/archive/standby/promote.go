@@ -3,8 +3,6 @@ package standby
 import (
 	"context"
 	"errors"
-	"io/fs"
-	"slices"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/archive"
@@ -20,27 +18,30 @@ func (a *Agent) Promote(ctx context.Context, asked api.Promote) (api.CutTimes, e
 	if err != nil {
 		return api.CutTimes{}, err
 	}
-	if !asked.PrimaryIsDown {
-		return api.CutTimes{}, api.Errorf(api.CodeInvalid, "a primary that cannot reach the archive goes on working, "+
-			"so a promotion needs your word that every one of its nodes is stopped")
+	if !asked.PrimaryIsDown && !asked.AwaitPrimary {
+		return api.CutTimes{}, api.Errorf(api.CodeInvalid, "a promotion needs your word that every one of the primary's "+
+			"nodes is stopped, or your leave to wait until they must have")
 	}
 	if err := checkMeant(t, asked.Replaces); err != nil {
 		return api.CutTimes{}, err
 	}
-	sealed := t.Standby.Promoted
-	if t.StandsBy() {
-		seal, err := a.seal(ctx, t, asked)
-		if err != nil {
-			return sealed, asProblem(err)
-		}
-		sealed = timesOf(seal.Cut)
-		wake.Up(a.watcher.hurry)
+	store, err := a.cfg.OpenStore(t.Standby.Place)
+	if err != nil {
+		return api.CutTimes{}, asProblem(unusable{err})
 	}
-	if asked.AtMs != 0 && sealed.UntilMs > asked.AtMs {
-		return sealed, api.Errorf(api.CodeConflict, "an earlier promotion has chosen the later cut at %s, "+
-			"which cannot be changed", archive.Stamp(time.UnixMilli(sealed.UntilMs)))
+	p := promotion{watcher: a.watcher, survey: a.survey, table: t, asked: asked, there: archive.In(store)}
+	sealed, err := p.seal(ctx)
+	if err == nil {
+		err = p.checkRepeat(ctx, sealed)
 	}
-	return sealed, nil
+	if err == nil && sealed.Seal.AwaitsStop && asked.PrimaryIsDown && t.StandsBy() {
+		err = p.there.NoteStopped(ctx, t.Cluster.String())
+	}
+	if err != nil {
+		return api.CutTimes{}, asProblem(err)
+	}
+	wake.Up(a.watcher.hurry)
+	return timesOf(sealed.Seal.Cut), nil
 }
 
 // checkMeant keeps an order that was meant for another cluster from passing as a repeat of this one's promotion.
@@ -60,71 +61,14 @@ func checkMeant(t *placement.Table, replaces string) error {
 const notAgreed = "the primary has not yet agreed to have a standby"
 
 func asProblem(err error) error {
+	if problem, ok := err.(*api.Error); ok {
+		return problem
+	} else if _, early := errors.AsType[awaited](err); early {
+		return api.Errorf(api.CodeUnavailable, "%s%v", api.PromotionAwaits, err)
+	}
 	_, lasting := errors.AsType[unusable](err)
 	if lasting || errors.Is(err, archive.ErrNoCut) || errors.Is(err, archive.ErrDamaged) {
 		return api.Errorf(api.CodeConflict, "nothing was promoted: %v", err)
 	}
 	return api.Errorf(api.CodeUnavailable, "%v; a seal that was sent may yet be written, so ask again", err)
-}
-
-// seal competes with the primary's recorder, and with other standbys, for the next record.
-func (a *Agent) seal(ctx context.Context, t *placement.Table, asked api.Promote) (*archive.Seal, error) {
-	store, err := a.cfg.OpenStore(t.Standby.Place)
-	if err != nil {
-		return nil, unusable{err}
-	}
-	there := archive.In(store)
-	s := a.survey(ctx)
-	for tail := there.Tail(); ; {
-		last, err := tail.Newest(ctx)
-		if err != nil {
-			return nil, err
-		} else if err := errors.Join(checkSource(t, last), checkSuccessor(t, last)); err != nil {
-			return nil, err
-		} else if last.Seal != nil {
-			return last.Seal, nil
-		}
-		cut, err := a.chooseCut(ctx, there, last, s, asked.AtMs)
-		if err != nil {
-			return nil, err
-		}
-		seal := &archive.Seal{Successor: t.Cluster, Cut: cut.Cut, ReleaseCalls: asked.ReleaseCalls}
-		if err := there.Append(ctx, last.Sealed(seal, a.cfg.Now())); !errors.Is(err, fs.ErrExist) {
-			return seal, err
-		}
-	}
-}
-
-// chooseCut fails unless the standby is fit to open at the cut, since a seal cannot be taken back.
-func (a *Agent) chooseCut(ctx context.Context, there *archive.Archive, last *archive.Record, s survey,
-	atMs int64) (cut *archive.Record, err error) {
-	if err := s.leaderless(); err != nil {
-		return nil, err
-	}
-	damaged := slices.IndexFunc(s.shards, func(shard standing) bool { return shard.Damaged })
-	switch {
-	case !last.Followed:
-		return nil, unusablef("%s, and so would not stop; if it is lost, use `keelhaul restore --at`", notAgreed)
-	case len(s.unfit) > 0:
-		return nil, unusablef("%s", s.unfit[0])
-	case atMs != 0:
-		cut, err = there.CutAt(ctx, time.UnixMilli(atMs))
-	case damaged >= 0:
-		return nil, unusablef("%s; give --at with a time before that", s.shards[damaged].Trouble)
-	case last.MadeCut():
-		cut = last
-	default:
-		cut, err = there.Record(ctx, last.Cut.Record)
-	}
-	if err != nil {
-		return nil, err
-	}
-	v, _ := a.watcher.look()
-	to, err := a.watcher.aimAt(ctx, there, cut, v.aim)
-	if err != nil {
-		return nil, err
-	} else if to.unfit != "" {
-		return nil, unusablef("%s", to.unfit)
-	}
-	return cut, nil
 }

@@ -19,7 +19,10 @@ type standing struct {
 
 	LedSinceMs int64
 	Trouble    string
-	Damaged    bool // the trouble is that the archive lacks something that the shard needs
+
+	// These answer a [question]. Damaged says that the archive lacks something that the shard needs for its cut.
+	CanReach bool
+	Damaged  bool `json:"CannotReach"` // nodes of cluster version 13 say Damaged of any cut
 }
 
 func byStart(a, b standing) int { return cmp.Compare(a.Range.Start, b.Range.Start) }
@@ -29,11 +32,13 @@ type survey struct {
 	shards       []standing // by their first slices
 	nodeTroubles []string
 	unfit        []string
+	coordinated  bool
 }
 
 func (s *survey) add(node string, a account) {
 	s.shards = append(s.shards, a.Shards...)
 	slices.SortStableFunc(s.shards, byStart)
+	s.coordinated = s.coordinated || a.Coordinates
 	if a.Trouble != "" {
 		s.nodeTroubles = append(s.nodeTroubles, fmt.Sprintf("node %s: %s", node, a.Trouble))
 	}
@@ -55,6 +60,15 @@ func (s *survey) firstWithout(passes func(standing) bool) (next ident.Slice) {
 // allReached reports whether every slice is exactly at the cut of that order.
 func (s *survey) allReached(order uint64) bool {
 	return s.firstWithout(func(shard standing) bool { return shard.Reached == order }) == ident.Slices
+}
+
+// firstUnsure finds a shard that is not at a cut, and has not said that it can reach it.
+func (s *survey) firstUnsure(cut uint64) (standing, bool) {
+	i := slices.IndexFunc(s.shards, func(shard standing) bool { return shard.Reached != cut && !shard.CanReach })
+	if i < 0 {
+		return standing{}, false
+	}
+	return s.shards[i], true
 }
 
 // leaderless fails if some shard has not answered.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/archive"
@@ -36,6 +37,11 @@ type view struct {
 	newest  *archive.Record
 	aim     *aim
 	trouble string
+
+	// writtenBy is a time by which the primary had written the last record that the node knows of.
+	writtenBy time.Time
+	// primaryStopped says that the archive has this cluster's seal, and the primary cannot be at work.
+	primaryStopped bool
 }
 
 // watcher finds out which cut a node's shards should aim at.
@@ -47,6 +53,8 @@ type watcher struct {
 	tail      *archive.Tail
 	asked     bool      // the primary to agree
 	delayedAt time.Time // when a delayed cut was last looked for
+
+	unreadSince atomic.Pointer[time.Time] // nil if the last look for the newest record has worked
 
 	mu      sync.Mutex
 	view    view
@@ -62,6 +70,11 @@ func (w *watcher) look() (view, <-chan struct{}) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.view, w.changed
+}
+
+func (w *watcher) reads() bool {
+	since := w.unreadSince.Load()
+	return since == nil || time.Since(*since) < unreadFor
 }
 
 func (w *watcher) run(ctx context.Context) {
@@ -94,6 +107,7 @@ func (w *watcher) refresh(ctx context.Context, v *view) error {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
 	t := w.Table()
+	w.unreadSince.CompareAndSwap(nil, new(time.Now()))
 	if v.archive == nil {
 		store, err := w.OpenStore(t.Standby.Place)
 		if err != nil {
@@ -108,9 +122,20 @@ func (w *watcher) refresh(ctx context.Context, v *view) error {
 	} else if err := checkSource(t, newest); err != nil {
 		return err
 	}
+	w.unreadSince.Store(nil)
+	if v.newest == nil || lastOfPrimary(v.newest) != lastOfPrimary(newest) {
+		v.writtenBy = time.Now()
+	}
 	v.newest = newest
 	if err := checkSuccessor(t, newest); err != nil {
 		return err
+	}
+	if seal := newest.Seal; seal != nil && !v.primaryStopped {
+		if v.primaryStopped = !seal.AwaitsStop || time.Since(v.writtenBy) >= archive.LeaseOutlasted; !v.primaryStopped {
+			if v.primaryStopped, err = v.archive.Stopped(ctx, t.Cluster.String()); err != nil {
+				return err
+			}
+		}
 	}
 	if !newest.Followed && !w.asked {
 		if err := v.archive.AskToFollow(ctx); err != nil {
@@ -134,6 +159,13 @@ func (w *watcher) refresh(ctx context.Context, v *view) error {
 		v.aim = next
 	}
 	return err
+}
+
+func lastOfPrimary(newest *archive.Record) uint64 {
+	if newest.Seal != nil {
+		return newest.Number - 1
+	}
+	return newest.Number
 }
 
 // choose returns an aim's order, and the record of its cut. They are zero if it is too soon to look again.

@@ -66,12 +66,20 @@ type Opening struct {
 type Promote struct {
 	// PrimaryIsDown is the operator's word that every one of the primary's nodes is stopped.
 	PrimaryIsDown bool `json:"primary_is_down"`
+	// AwaitPrimary does without that word. The cluster then opens once the primary has stopped, or its lease is over.
+	AwaitPrimary bool `json:"await_primary,omitempty"`
 	// AtMs, unless zero, chooses the last cut by that time in place of the newest.
 	AtMs         int64 `json:"at_ms,omitempty"`
 	ReleaseCalls bool  `json:"release_calls,omitempty"`
 	// Replaces is the id of the primary. Only a request that has it can be told to be a repeat once the cluster serves.
 	Replaces string `json:"replaces,omitempty"`
 }
+
+// PromotionTimeout is the default for a promotion's request, which first waits for the archive to be quiet.
+const PromotionTimeout = 12 * time.Second
+
+// PromotionAwaits begins the detail of a [CodeUnavailable] whose promotion is still checking, and is to be repeated.
+const PromotionAwaits = "nothing has been promoted yet; waiting for "
 
 // StandbyState is where a standby is in its life.
 type StandbyState string

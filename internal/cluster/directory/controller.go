@@ -297,6 +297,9 @@ func memberIDs(members []placement.Member) []ident.Node {
 
 // serve handles the requests that only the leader can.
 func (c *controller) serve(ctx context.Context, from ident.Node, request *pb.Request) error {
+	if c.Table().StandsBy() && !takenByStandby(request) {
+		return RefusedByStandby()
+	}
 	switch r := request.Kind.(type) {
 	case *pb.Request_Report:
 		return c.receive(decodeReport(r.Report))

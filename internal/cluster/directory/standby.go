@@ -31,6 +31,22 @@ func checkStandby(r *api.Restore) error {
 	return api.CheckEdges(r.Standby.Edges)
 }
 
+// RefusedByStandby is the answer to an order whose effect the next cut would undo.
+func RefusedByStandby() error {
+	return api.Errorf(api.CodeConflict, "nothing was done: a standby has its primary's holds, retention and schemas; "+
+		"give the order there, or here after `keelhaul promote`, which holds all calls until you release them")
+}
+
+// takenByStandby lists the requests whose effects a standby keeps. Its nodes swap the schemas to add their own.
+func takenByStandby(request *pb.Request) bool {
+	switch request.Kind.(type) {
+	case *pb.Request_Report, *pb.Request_Admit, *pb.Request_SetState, *pb.Request_Amend, *pb.Request_LeapFrom,
+		*pb.Request_SwapSchemas, *pb.Request_DisksNeverRestored, *pb.Request_Mirror:
+		return true
+	}
+	return false
+}
+
 // Mirror brings a standby's table in line with a cut. It does nothing once the cluster has opened.
 func Mirror(ctx context.Context, d *Directory, m api.Mirror) error {
 	encoded, _ := json.Marshal(m) // plain structs

@@ -37,6 +37,7 @@ type Newcomer struct {
 //
 // Repair comes first. Splitting and balancing wait until no replica is on a node
 // that is absent or draining, since a restart or a pause must not cause any copying.
+// Only a standby's splits that follow its primary's do not wait, since those shards stand still meanwhile.
 func Plan(t *Table, o Outlook) Rows {
 	rows, _ := PlanAndExplain(t, o)
 	return rows
@@ -52,9 +53,7 @@ func PlanAndExplain(t *Table, o Outlook) (Rows, HeldRepairs) {
 		}
 		calm = calm && !slices.ContainsFunc(s.Goal(), p.troubled)
 	}
-	if calm {
-		p.split()
-	}
+	p.split(calm)
 	// Halfway through the splits, nodes would seem to differ in load when they do not.
 	if calm && !slices.ContainsFunc(p.shards, splitting) {
 		p.respread()

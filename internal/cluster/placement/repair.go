@@ -240,9 +240,9 @@ func (p *planner) respread() {
 // actors an election.
 const maxSplits = 8
 
-// split halves shards until a cluster that has grown has enough of them.
-func (p *planner) split() {
-	for p.settings.Pieces < min(min(p.settings.PiecesPerNode, p.active-1)*p.active, ident.Slices) {
+// split halves shards until a calm cluster that has grown has enough of them, and a standby has its primary's.
+func (p *planner) split(calm bool) {
+	for calm && p.settings.Pieces < min(min(p.settings.PiecesPerNode, p.active-1)*p.active, ident.Slices) {
 		p.settings.Pieces = min(2*p.settings.Pieces, ident.Slices)
 	}
 	widest := ident.Slice((ident.Slices + p.settings.Pieces - 1) / p.settings.Pieces)
@@ -257,7 +257,7 @@ func (p *planner) split() {
 	}
 	begun := count(p.shards, splitting)
 	for _, s := range p.shards {
-		tooWide := s.Range.End-s.Range.Start > widest || p.settings.Standby.Divides(s.Range)
+		tooWide := calm && s.Range.End-s.Range.Start > widest || p.settings.Standby.Divides(s.Range) && s.Quorate(p.present)
 		if begun < maxSplits && !busy(s) && tooWide {
 			last++
 			begun++
