@@ -184,13 +184,37 @@ func TestANodeRunsItsOwnReleaseUntilItRestarts(t *testing.T) {
 	}
 }
 
-func TestACommandThatShutsOutThePinRunsNoOtherRelease(t *testing.T) {
+func TestACommandThatSetsThePinsVariableStillRunsItsOwnRelease(t *testing.T) {
 	for _, p := range programs[1:3] {
 		t.Run(p.name, func(t *testing.T) {
 			t.Parallel()
 			dir, env := p.install(t)
 			p.write(t, dir, [3]string{})
 			m := startNode(t, fmt.Sprintf("cd '%s' && env NODE_OPTIONS= '%s' %s", dir, strings.Join(env, "' '"), p.command), nil)
+			p.write(t, dir, [3]string{"10", "10", "10"})
+			m.replaceWorkers()
+			if cents := m.buy("replaced"); cents != "5" {
+				t.Errorf("it charged %q cents", cents)
+			}
+		})
+	}
+}
+
+func TestCodeThatCannotBePinnedRunsInNoOtherRelease(t *testing.T) {
+	ownLoader, preloaded := programs[0], programs[3]
+	ownLoader.texts[0] = `
+import importlib.machinery, importlib.util, sys
+class Own(importlib.machinery.SourceFileLoader): pass
+spec = importlib.util.spec_from_loader("rates", Own("rates", "rates.py"))
+sys.modules["rates"] = importlib.util.module_from_spec(spec)
+spec.loader.exec_module(sys.modules["rates"])` + pythonApp
+	preloaded.command = "node --require ./rates.json app.cjs"
+	for _, p := range []program{ownLoader, preloaded} {
+		t.Run(p.name, func(t *testing.T) {
+			t.Parallel()
+			dir, env := p.install(t)
+			p.write(t, dir, [3]string{})
+			m := startNode(t, fmt.Sprintf("cd '%s' && %s", dir, p.command), env)
 			p.write(t, dir, [3]string{1: "10"})
 			m.replaceWorkers()
 			m.await("/readyz", "", "", "code has changed")

@@ -8,8 +8,8 @@
 
 **Fix.** [The node pins its code](../../decisions/611-a-node-pins-its-code.md) as it starts, and later workers load that. One that has loaded anything else takes neither steps nor calls.
 
-**What failed on the way.** Where a command shuts the pin out, a worker loaded the new file, the test put the old one back, and the worker then hashed that. A file that has been written since a worker's launch now counts as changed.
+**What failed on the way.** Where the pin does not reach, a worker loaded the new file, the test put the old one back, and the worker then hashed that. A file that has been written since a worker's launch now counts as changed.
 
-**Tests.** `TestANodeRunsItsOwnReleaseUntilItRestarts`, `TestACommandThatShutsOutThePinRunsNoOtherRelease` and `TestAWorkerWithOtherCodeTakesNeitherStepsNorCalls`.
+**Tests.** `TestANodeRunsItsOwnReleaseUntilItRestarts`, `TestCodeThatCannotBePinnedRunsInNoOtherRelease` and `TestAWorkerWithOtherCodeTakesNeitherStepsNorCalls`.
 
 **Cost.** A node's start loads the program once more, and each worker has a temporary file with its sources.

@@ -1,6 +1,7 @@
 // Which release a worker is: all the files that it has loaded, and those that its own name in a later import.
 // A node's first worker writes them into the pin, which the node gives to all later ones. See pinned.ts.
 
+import { spawnSync } from "node:child_process";
 import { createHash } from "node:crypto";
 import { closeSync, fstatSync, readFileSync, readSync, statSync, writeFileSync } from "node:fs";
 import { Session } from "node:inspector";
@@ -69,7 +70,21 @@ function checkPin(size: number, launchedMs: number): Literal {
     for (const file of missing.filter(installed)) files.add(file);
   }
   const asPinned = (file: string) => served?.has(file) || missing.includes(file);
-  return codeOf([...files].map((file) => (asPinned(file) ? pin.digests[file]! : digestAsLoaded(file, launchedMs))));
+  const digests = [...files].map((file) => (asPinned(file) ? pin.digests[file]! : digestAsLoaded(file, launchedMs)));
+  const code = codeOf(digests);
+  const needsPin = pin.late.length > 0 || code.json !== codeOf(Object.values(pin.digests)).json;
+  if (needsPin && !served && process.env._KEELHAUL_WORKER === "1") startAgain();
+  return code;
+}
+
+/** Is for a command that has set NODE_OPTIONS anew. A child does the work, since Node.js 20 has no exec. */
+function startAgain(): never {
+  const NODE_OPTIONS = `${PIN_VARIABLE.value} ${process.env.NODE_OPTIONS ?? ""}`;
+  const { status } = spawnSync(process.execPath, [...process.execArgv, ...process.argv.slice(1)], {
+    env: { ...process.env, NODE_OPTIONS, _KEELHAUL_WORKER: "2" },
+    stdio: Array.from({ length: PIN_FILE + 1 }, (_, descriptor) => descriptor),
+  });
+  process.exit(status ?? 1);
 }
 
 /** Is empty for a file that has been written since the launch: nobody knows what of it was loaded. */

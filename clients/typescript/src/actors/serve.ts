@@ -22,14 +22,14 @@ class Aborted extends Error {}
  */
 export function serve(...parts: Part[]): void {
   const program = new Program(parts);
-  const build = process.env._KEELHAUL_WORKER === undefined ? undefined : identify();
-  const greeting = hello(program.actors, program.services, stubs, build);
-  if (!build) {
+  if (process.env._KEELHAUL_WORKER === undefined) {
+    hello(program.actors, program.services, stubs); // for the errors in its declarations
     console.error(`A node runs this program. Try: keelhaul-node dev ${process.argv[1]}`);
     process.exit(1);
   }
-  delete process.env._KEELHAUL_WORKER;
   for (const signal of ["SIGINT", "SIGTERM"]) process.on(signal, () => {}); // a stopping node needs its workers
+  const greeting = hello(program.actors, program.services, stubs, identify());
+  delete process.env._KEELHAUL_WORKER;
   printAtOnce();
   const pipes = new Pipes(FROM_NODE, TO_NODE);
   orExit(() => {

@@ -22,6 +22,9 @@ from typing import Any
 from . import _pinned
 from ._pinned import Pin
 
+WORKER = "_KEELHAUL_WORKER"
+"""The node sets it to 1."""
+
 _STANDARD = os.path.dirname(os.__file__) + os.sep
 
 
@@ -72,7 +75,7 @@ def _write_pin(own: set[str]) -> dict[str, Any]:
     digests = {name: hashlib.sha256(content).digest() for name, content in contents.items()}
     fields = {
         "code": _code_of(digests),
-        "command": sys.orig_argv,
+        "command": sys.orig_argv[1:],
         "first_folder": os.path.dirname(os.path.realpath(modules["__main__"].path)) if "__main__" in modules else "",
         "paths": {name: module.path for name, module in modules.items()},
         "digests": digests,
@@ -98,7 +101,15 @@ def _check_pin() -> int:
         # A library's threads may be further with their imports than they were in the first worker.
         if module.path not in pin.served and (name in digests or not module.installed):
             digests[name] = _digest_as_loaded(module)
+    if digests != pin.digests and _pinned.NAME not in sys.modules and os.environ[WORKER] == "1":
+        _start_again()
     return _code_of(digests)
+
+
+def _start_again() -> None:
+    """Is for a command that has set PYTHONPATH anew."""
+    path = os.pathsep.join(filter(None, [_pinned.ARCHIVE, os.environ.get("PYTHONPATH")]))
+    os.execve(sys.executable, [sys.executable, *sys.orig_argv[1:]], os.environ | {"PYTHONPATH": path, WORKER: "2"})
 
 
 def _digest_as_loaded(module: _Module) -> bytes:

@@ -81,9 +81,9 @@ class Pin:
 
 
 def _begin() -> None:
-    sys.path.remove(ARCHIVE)
+    sys.path[:] = [folder for folder in sys.path if folder != ARCHIVE]
     pin = Pin()
-    if pin.command == sys.orig_argv:  # and this is no launcher that is written in Python
+    if pin.command == sys.orig_argv[1:]:  # and this is no launcher that is written in Python
         os.environ["PYTHONPATH"] = os.pathsep.join(
             folder for folder in os.environ["PYTHONPATH"].split(os.pathsep) if folder != ARCHIVE
         )

@@ -15,7 +15,7 @@ from typing import Any, NoReturn
 from pydantic_core import to_json
 
 from ._actor import Actor
-from ._build import identify
+from ._build import WORKER, identify
 from ._messages import Service, stubs
 from ._pipes import HELLO, STEPS, OutOfStep, Pipes
 from ._program import Program
@@ -27,13 +27,14 @@ def serve(*parts: Actor[Any] | Service[Any, Any]) -> NoReturn:
     """Serves actor types, and the services that have providers here, to the node that has started this process."""
     program = Program(parts)
     hello = program.hello(stubs)
-    if os.environ.pop("_KEELHAUL_WORKER", None) is None:
+    if WORKER not in os.environ:
         sys.exit(f"A node runs this program. Try: keelhaul-node dev {sys.argv[0]}")
     for number in (signal.SIGINT, signal.SIGTERM):  # a node that is stopping needs its workers to the end
         signal.signal(number, lambda *_: None)
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(line_buffering=True)
     hello |= identify({getattr(handler.run, "__module__", "") for _, handler in program.handlers})
+    del os.environ[WORKER]
     gc.freeze()
     try:
         _work(program, hello, *_FILES)
