@@ -328,8 +328,8 @@ func (p *Pool) dispatch() {
 // handOut gives frames to idle workers.
 func (p *Pool) handOut() {
 	safe, risky := p.bursts.part(p.shared)
-	if len(risky) > 0 {
-		p.giveSolos() // first, or a busy handler would keep them waiting for good
+	if len(risky) > 0 && p.whole() {
+		p.giveSolos() // or a busy handler would keep them waiting for good. While workers are short, suspects come last.
 	}
 	// If no worker can be started, the last one is all that the risky steps have to wait for.
 	for len(risky) > 0 && p.doing(venturing) < p.cfg.Workers && (p.doing(idle) > 1 || p.startErr != nil && p.idle() != nil) {
@@ -342,11 +342,13 @@ func (p *Pool) handOut() {
 	p.giveSolos()
 }
 
+func (p *Pool) whole() bool { return p.count((*member).sound) >= p.cfg.Workers+spares }
+
 func (p *Pool) giveSolos() {
 	for p.doing(solo) < p.slowPlaces() && p.idle() != nil && p.doing(idle)+p.doing(sharing) > 1 {
 		// A step that has just ended one worker may end the next, and be the first of many. So it gives the spares a
 		// moment to be replaced.
-		whole := p.count((*member).sound) >= p.cfg.Workers+spares
+		whole := p.whole()
 		i := slices.IndexFunc(p.solo, func(r *request) bool {
 			return whole || !r.repeated || time.Since(r.since) >= p.cfg.Limit/2
 		})

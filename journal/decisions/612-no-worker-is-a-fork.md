@@ -15,6 +15,19 @@ Forks also hid the cost of a burst of fatal messages, since each of those costs 
 
 With those, 40 exits or hangs delay no other handler by 0.5 s: `TestABurstOfTroubleHoldsUpNoOtherHandler`.
 
+## The cost
+
+Three nodes with one worker and two spares each, a program of twenty lines, and 16 sound senders shared four cores of a busy machine. Three runs each; the longest wait of a sound send, in ms.
+
+| | Forks | Starts |
+| --- | --- | --- |
+| One exit | 10-26 | 19-38 |
+| 25 exits at once: a send to another handler | 168-223 | 35-77 |
+| 25 exits at once: a send to the same handler | 178-239 | **3,359-3,868** |
+| Memory of one node's workers, in MiB | 43 | 63 |
+
+At first the suspects were repeated before the handler's other steps, and the third row was 5,613-7,060. Now they come last while workers are short.
+
 ## What stands in the way
 
 A sound message for the same handler cannot be told from a fatal one without running it. In a burst it waits for the starts before it. More spares would only move that limit.

@@ -10,4 +10,4 @@
 
 **Tests.** `test_a_turn_that_is_over_does_nothing_in_the_name_of_the_next` in `test_threads.py`, and the like in `later.test.ts`.
 
-**Cost.** A lock for each turn in Python.
+**Cost.** With protocol 2, Python's smallest step takes 8.5 µs for 7.3, at the best of three runs on a busy machine.
