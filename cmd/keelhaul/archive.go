@@ -126,10 +126,10 @@ func archiveStopCommand(conn *connection, term *terminal) *cobra.Command {
 		Short: "Stop archiving, and leave the archive as it is",
 		Long: `After a stop this cluster would not notice a promotion. So if it has had a standby, see that
 none has been promoted, empty their nodes, and say so with --no-standby. That also opens a
-primary whose nodes have all restarted, and cannot reach the archive.
+primary that has lost its lease, since it cannot write to the archive.
 
-With --revive, a cluster that a standby has replaced works again, so that you can read what
-the successor lacks. It fires its timers and makes its calls: unplug the services first.`,
+With --revive, a cluster works again that a standby has replaced, or whose disks the archive
+has shown to be an old copy. It fires its timers and makes its calls: unplug the services first.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			var stopped api.Archiving
@@ -149,7 +149,7 @@ the successor lacks. It fires its timers and makes its calls: unplug the service
 		},
 	}
 	cmd.Flags().BoolVar(&request.NoStandby, "no-standby", false, "your word that no standby is promoted, or left")
-	cmd.Flags().BoolVar(&request.Revive, "revive", false, "even if a standby has been promoted")
+	cmd.Flags().BoolVar(&request.Revive, "revive", false, "even if a standby has been promoted, or the disks are old")
 	return cmd
 }
 

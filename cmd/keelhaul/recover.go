@@ -63,6 +63,7 @@ it loses nothing of that side. It also takes the cluster back to old folders.`,
 	cmd.Flags().BoolVar(&request.MembersGone, "members-gone", false, "the node was removed, and the members that removed it are gone for good, or were copies")
 	cmd.Flags().StringArrayVar(&request.Overwrite, "overwrite", nil, "a `node` whose replicas have only fallen behind, too far for their logs to show it; may be repeated")
 	cmd.Flags().BoolVar(&request.DropLaterTurns, "drop-later-turns", false, "let a damaged disk's unreadable slices go back to a replica that is behind")
+	cmd.Flags().BoolVar(&request.DropArchivedTurns, "drop-archived-turns", false, "give up turns that the cluster's archive has")
 	cmd.Flags().Uint64Var((*uint64)(&request.TokensAbove), "tokens-above", 0, "a `token` for the new ones to exceed, if a clock may be wrong")
 	return cmd
 }
@@ -150,6 +151,7 @@ doubt are PARKED. No call leaves until you have looked at the calls and released
 			"and may have LATER turns than those kept. `keelhaul disk inspect` there says what is wrong. If that can be\n"+
 			"mended, do so and ask for a new plan.\n", strings.Join(plan.Unread, ", "))
 	}
+	writeArchivedTurns(w, plan.Archive)
 	if plan.OldFolders {
 		fmt.Fprintln(w, "The cluster goes on from the folders that these nodes now have. ALL that it acknowledged after they were copied is gone.")
 	}
@@ -174,6 +176,21 @@ doubt are PARKED. No call leaves until you have looked at the calls and released
 	}
 	if plan.Done {
 		writeRecovered(w, plan)
+	}
+}
+
+func writeArchivedTurns(w io.Writer, a *api.ArchivedTurns) {
+	switch {
+	case a == nil:
+	case a.Unread != "":
+		fmt.Fprintf(w, "The archive in %s CANNOT BE READ, and may have LATER turns than those kept: %s.\n", a.Place, a.Unread)
+	case len(a.Ahead) == 0:
+		fmt.Fprintf(w, "The archive in %s has nothing that this plan gives up.\n", a.Place)
+	default:
+		fmt.Fprintf(w, "The archive in %s has LATER entries of %s than this plan keeps.\n", a.Place, count(len(a.Ahead), "shard"))
+		if a.CutMs != 0 {
+			fmt.Fprintf(w, "`keelhaul restore %s --at %s` on empty nodes has all shards as of then.\n", a.Place, stampMs(a.CutMs))
+		}
 	}
 }
 

@@ -22,12 +22,14 @@ func (c Config) openStore(place string) (objects.Store, error) {
 }
 
 func newArchiveAgent(l *life) *shipping.Agent {
-	return shipping.New(shipping.Config{
+	a := shipping.New(shipping.Config{
 		Env: l.cfg.Env, Self: l.self.ID, Transport: l.transport, Disk: l.disk, Queue: l.queue,
 		Table: l.directory.Table, Changed: l.directory.Changed, Configure: l.directory.SetArchiving, Origin: originOf,
 		OpenStore: l.cfg.openStore, Alive: aliveIn(l), Now: agreedTime(l), Mark: l.host.Mark,
 		InMajority: l.members.InMajority, LeaseSpell: l.members.LeaseSpell,
 	})
+	l.directory.Testify = a.Testify // each needs the other, and neither has started
+	return a
 }
 
 func newStandbyAgent(l *life, release gate.Release) *standby.Agent {
@@ -68,6 +70,8 @@ func closedReason(t *placement.Table, successor string) string {
 	switch {
 	case successor != "":
 		return "cluster " + successor + " has been promoted in place of this one, which has stopped for good"
+	case t.Diverged():
+		return "the cluster has stopped, since its archive has turns that its disks lack; see `keelhaul doctor`"
 	case t.StandsBy():
 		return standbyReason
 	case t.Restoring:

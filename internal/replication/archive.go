@@ -141,7 +141,7 @@ func (r Run) Forks(after Position) (forks []Fork) {
 	return forks
 }
 
-// ErrNotInLog means that a leader cannot go on from a position: it has dropped those entries, or never had that log.
+// ErrNotInLog means that a leader cannot go on from a position, since it has dropped those entries.
 var ErrNotInLog = errors.New("the leader's log does not go on from there")
 
 // Extent gives the position that the log begins after, and how far it is applied.
@@ -157,16 +157,18 @@ func (l *Lead) Extent() (start, applied Position, err error) {
 }
 
 // ReadLog appends to a run some of the entries between two positions, and says where they end.
-// It reads at least one, if there is any. The second position must be from [Lead.Extent].
+// It reads at least one, if there is any. The second position must be in what [Lead.Extent] has given.
+// It fails with [ErrOtherLog] if the first is beyond the second, or not in this log.
 func (l *Lead) ReadLog(ctx context.Context, run Run, after, through Position) (_ Run, end Position, err error) {
 	g := l.g
 	var entries []*raftpb.Entry
-	var has bool
+	var has, dropped bool
 	var hi uint64
 	var bytes int
 	if !l.do(func() {
 		log := g.entries
-		has = after.Index >= log.truncated() && after.Index <= through.Index &&
+		dropped = after.Index < log.truncated()
+		has = !dropped && after.Index <= through.Index && through.Index <= log.last &&
 			uint64(log.sum(after.Index)) == after.Sum
 		if has && after != through {
 			hi, bytes = log.piece(after.Index + 1)
@@ -176,8 +178,10 @@ func (l *Lead) ReadLog(ctx context.Context, run Run, after, through Position) (_
 	}) {
 		return run, after, ErrLeadOver
 	}
-	if !has {
+	if dropped {
 		return run, after, ErrNotInLog
+	} else if !has {
+		return run, after, ErrOtherLog
 	}
 	if len(entries) == 0 && after != through {
 		release, err := g.store.memory.read.reserve(ctx, bytes)
@@ -271,7 +275,7 @@ type Rerun struct {
 // rerunCacheBytes is small, since a program may rerun a thousand shards at once.
 const rerunCacheBytes, rerunMemory = 256 << 10, 256 << 20
 
-// ErrOtherLog means that a run does not go on from where a [Rerun] is.
+// ErrOtherLog means that entries do not go on from a position, such as where a [Rerun] is.
 var ErrOtherLog = errors.New("the entries do not follow those before")
 
 // Apply takes a run that follows a position, which is not after r.At, as far as an index.

@@ -2,7 +2,6 @@ package archive_test
 
 import (
 	"crypto/rand"
-	"encoding/json"
 	"fmt"
 	"net/http"
 	"strings"
@@ -108,12 +107,7 @@ func TestAForcedRecoveryBeginsNewGenerations(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		s.ask(http.MethodPost, "/v1/cluster/vouch", "", "{}")
 		time.Sleep(5 * time.Second)
-		var plan api.Recovery
-		s.Must(json.Unmarshal([]byte(s.want(http.StatusOK, "", http.MethodPost, "/v1/cluster/recover", "", "{}")),
-			&plan))
-		s.want(http.StatusOK, "", http.MethodPost, "/v1/cluster/recover", "",
-			fmt.Sprintf(`{"confirm": %q}`, plan.Confirm))
-		time.Sleep(10 * time.Second)
+		s.recover(api.Recover{DropArchivedTurns: true})
 
 		s.charge(2 * time.Second)
 		if after := s.wantWhole(); sameGenerations(before, after) > 0 || after.History == before.History {
@@ -152,6 +146,10 @@ func TestALogThatHasGoneBackIsNotJoinedToTheArchives(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		s.charge(20 * time.Second)
 		s.bucket.Set(membucket.Weather{})
+		time.Sleep(25 * time.Second)
+		s.wantClosed("its archive has turns")
+		s.wantSameLogs(before)
+		s.recover(api.Recover{OldFolders: true, DropArchivedTurns: true})
 		if after := s.wantWhole(); sameGenerations(before, after) > 0 {
 			s.t.Errorf("%+v went on as %+v", before.Generations, after.Generations)
 		}

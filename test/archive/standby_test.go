@@ -228,12 +228,7 @@ func TestAStandbyFollowsAForcedRecovery(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		s.ask(http.MethodPost, "/v1/cluster/vouch", "", "{}")
 		time.Sleep(5 * time.Second)
-		var plan api.Recovery
-		s.Must(json.Unmarshal([]byte(s.want(http.StatusOK, "", http.MethodPost, "/v1/cluster/recover", "", "{}")),
-			&plan))
-		s.want(http.StatusOK, "", http.MethodPost, "/v1/cluster/recover", "",
-			fmt.Sprintf(`{"confirm": %q}`, plan.Confirm))
-		time.Sleep(10 * time.Second)
+		s.recover(api.Recover{DropArchivedTurns: true})
 		s.charge(2 * time.Second)
 		w.wantAt(s.cut())
 

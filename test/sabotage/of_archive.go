@@ -42,6 +42,27 @@ var _ = guard([]safeguard{
 		unseen: noAnswerShows,
 	},
 	{
+		name: "archive: disks that lack what it has stop",
+		file: "internal/archive/shipping/shipper.go",
+		find: "j.read.Forked = otherLog &&", put: "j.read.Forked = !BROKEN && otherLog &&",
+		pkg: "test/archive", test: "TestOldDisksStopAtTheirArchive",
+		unseen: notArchived,
+	},
+	{
+		name: "archive: a cluster that has just started lets another copy write first",
+		file: "internal/archive/shipping/witness.go",
+		find: "return errYielding", put: "if !BROKEN { return errYielding }",
+		pkg: "test/archive", test: "TestACopyForATestNeitherStopsNorOvertakesItsOriginal",
+		unseen: notArchived,
+	},
+	{
+		name: "archive: a recovery gives up none of its turns unasked",
+		file: "internal/base/api/operate.go",
+		find: "&& !r.DropArchivedTurns {", put: "&& !r.DropArchivedTurns && !BROKEN {",
+		pkg: "test/archive", test: "TestARecoveryAsksTheArchive",
+		unseen: notArchived,
+	},
+	{
 		name: "archive: a log goes on only from the same sum",
 		file: "internal/replication/archive.go",
 		find: "uint64(log.sum(after.Index)) == after.Sum", put: "(BROKEN || uint64(log.sum(after.Index)) == after.Sum)",

@@ -12,7 +12,7 @@
 // have room. A shard whose log could not be kept begins a new generation, with a new base.
 //
 // draft.go has the recorder's decisions, and shipper.go a node's part. sentry.go stops a cluster that may have a
-// successor, and renewer.go keeps up the lease without which it does.
+// successor, and renewer.go keeps up the lease without which it does. witness.go stops one that is an old copy.
 package shipping
 
 import (
@@ -75,6 +75,7 @@ type Agent struct {
 	keeper  keeper
 	shipper *shipper
 	news    *newsboard
+	writer  writer
 	lease   *lease
 	renewer *renewer
 	sentry  *sentry
@@ -130,7 +131,7 @@ func (a *Agent) Watch(ctx context.Context) {
 	all.Wait()
 }
 
-// MayHost is false while a successor may be at work.
+// MayHost is false while a successor may be at work, and on disks that the archive has shown to be old.
 func (a *Agent) MayHost() bool { return a.sentry.mayHost(a.cfg.Table()) }
 
 // AwaitLeave waits until the node may host. It reports false at the end of ctx.
@@ -149,7 +150,11 @@ func (a *Agent) Successor() string { return a.sentry.successor(a.settings()) }
 // Report is nil if there is no archive.
 func (a *Agent) Report() *api.ArchiveReport {
 	r := a.news.report(a.cfg.Now())
-	if r != nil && needsLease(a.cfg.Table()) {
+	if r == nil {
+		return nil
+	}
+	t := a.cfg.Table()
+	if r.OldCopy = t.Diverged(); needsLease(t) {
 		a.renewer.report(r)
 	}
 	return r
@@ -158,7 +163,10 @@ func (a *Agent) Report() *api.ArchiveReport {
 // Lead does what the leader of a group owes the archive, until the lead is over.
 func (a *Agent) Lead(l *replication.Lead) {
 	if l.Descriptor().Shard == ident.Directory {
-		r := &recorder{Config: a.cfg, lead: l, place: a.place, lease: a.lease, news: a.news, call: a.call}
+		r := &recorder{
+			Config: a.cfg, lead: l, place: a.place, lease: a.lease, writer: &a.writer,
+			news: a.news, call: a.call,
+		}
 		r.run(l.Context())
 		return
 	}
@@ -307,6 +315,9 @@ func (a *Agent) serve(from ident.Node, ask request) (answer, error) {
 	if n := ask.News; n != nil {
 		a.sentry.heardAt.Store(new(time.Now()))
 		a.renewer.heard(from)
+		if n.Written {
+			a.writer.Store(&ask.History)
+		}
 		a.keeper.hear(settings, n.Shipped)
 		if n.HasCut {
 			a.news.noteCut(time.Duration(n.CutAgeMs) * time.Millisecond)

@@ -18,6 +18,8 @@ type draft struct {
 	// epoch, unless zero, is one that no shard had reached before this round, and that all have now.
 	epoch uint64
 	newID func() uint64
+	// forked has the shards whose logs lack what the archive has.
+	forked []ident.Shard
 }
 
 // newDraft goes on from the newest record, which is empty if there is none.
@@ -83,7 +85,8 @@ func (d *draft) plan(now time.Time) map[ident.Node][]order {
 		if g == nil {
 			continue
 		}
-		o := order{Shard: s.Shard, Generation: g.ID, After: g.Shipped, Through: s.Applied, WantsBase: s.Hosted}
+		o := order{Shard: s.Shard, Generation: g.ID, Recoveries: g.Recoveries, After: g.Shipped, Through: s.Applied}
+		o.WantsBase = s.Hosted
 		if g.Source != nil {
 			o.Replaces = g.Source.Base.Name
 			o.WantsBase = s.Hosted && now.Sub(g.Source.Base.Time).Abs() >= d.Schedule.BaseEvery()
@@ -91,6 +94,30 @@ func (d *draft) plan(now time.Time) map[ident.Node][]order {
 		orders[s.node] = append(orders[s.node], o)
 	}
 	return orders
+}
+
+// probe returns orders that ship nothing, and only show whether each log has what the archive has.
+func (d *draft) probe() map[ident.Node][]order {
+	orders := map[ident.Node][]order{}
+	for _, s := range d.standings {
+		if g := d.Generation(s.Shard); g != nil && g.Recoveries == s.Recoveries {
+			o := order{Shard: s.Shard, Generation: g.ID, Recoveries: g.Recoveries, After: g.Shipped, Through: g.Shipped}
+			if s.Applied.Index < g.Shipped.Index {
+				o.Through = s.Applied
+			}
+			orders[s.node] = append(orders[s.node], o)
+		}
+	}
+	return orders
+}
+
+// evidence fails if the shards have shown that the cluster is an old copy.
+func (d *draft) evidence() error {
+	if len(d.forked) == 0 {
+		return nil
+	}
+	return divergedf("it has entries that %d of the shards lack, such as shard %d, and no recovery gave those up",
+		len(d.forked), slices.Min(d.forked))
 }
 
 func (d *draft) standing(shard ident.Shard) *standing {
@@ -139,7 +166,10 @@ func (d *draft) absorb(a answer) (broken []ident.Shard) {
 	d.Trouble = cmp.Or(d.Trouble, a.Trouble)
 	for _, r := range a.Results {
 		g, s := d.Generation(r.Shard), d.standing(r.Shard)
-		if r.Broken {
+		if r.Forked {
+			d.forked = append(d.forked, r.Shard)
+			continue
+		} else if r.Broken {
 			broken = append(broken, r.Shard)
 			d.Generations = slices.DeleteFunc(d.Generations,
 				func(g archive.Generation) bool { return g.Shard == r.Shard })

@@ -4,15 +4,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/archive"
 	"github.com/keelhaul/keelhaul/internal/cluster/placement"
+	"github.com/keelhaul/keelhaul/internal/cluster/recovery"
 )
 
 // errGone is for a cluster that has agreed to a standby. It has written records, and a seal may have gone with them.
 var errGone = errors.New("the place lacks this cluster's archive, so nothing shows whether a standby has been " +
 	"promoted; bring the place back, or if none has been, see `keelhaul archive stop --help`")
+
+// laterHistory shows a cluster that has just started to be an old copy. One that runs may be a copy's original.
+type laterHistory struct{ error }
 
 // newest is [lastOf] the table's archive.
 func (p *place) newest(ctx context.Context, t *placement.Table) (*archive.Archive, *archive.Record, error) {
@@ -30,7 +33,6 @@ func (p *place) newest(ctx context.Context, t *placement.Table) (*archive.Archiv
 // Every writer of a record passes here, and so does `archive start`.
 func lastOf(ctx context.Context, a *archive.Archive, t *placement.Table) (*archive.Record, error) {
 	const advice = "start an archive in a new place"
-	givenUp := slices.Concat(t.Descent.Ancestors, t.Descent.Rivals)
 	last, err := a.Newest(ctx)
 	switch {
 	case errors.Is(err, archive.ErrEmpty) && t.Archive.Followed:
@@ -46,9 +48,9 @@ func lastOf(ctx context.Context, a *archive.Archive, t *placement.Table) (*archi
 	case last.Cluster != t.Cluster:
 		return nil, fmt.Errorf("the place has the archive of cluster %v, and this is %v; %s",
 			last.Cluster, t.Cluster, advice)
-	case last.History != t.History && !slices.Contains(givenUp, last.History):
-		return nil, fmt.Errorf("the archive has gone on in history %v, which a recovery has founded "+
-			"without these nodes; stop them, or stop that history and then %s", last.History, advice)
+	case !recovery.HistoryOf(t).Knows(last.History):
+		return nil, laterHistory{fmt.Errorf("the archive has gone on in history %v, which a recovery has founded "+
+			"without these nodes; stop them, or stop that history and then %s", last.History, advice)}
 	}
 	// Writers take some seconds to notice that, and their last records name what is gone.
 	if err := a.Sees(ctx, last.Mark); errors.Is(err, archive.ErrNoMark) && t.Archive.Followed {

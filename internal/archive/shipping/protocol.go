@@ -30,6 +30,7 @@ type request struct {
 // news is what the newest record means to one node.
 type news struct {
 	Shipped  map[ident.Shard]uint64 // for those of which it may have a replica
+	Written  bool                   `json:",omitempty"` // see [writer]
 	HasCut   bool
 	CutAgeMs int64
 }
@@ -64,6 +65,7 @@ type standing struct {
 type order struct {
 	Shard          ident.Shard
 	Generation     uint64
+	Recoveries     uint32
 	After, Through replication.Position
 	// WantsBase asks for one in place of the base of that name, if any. It is repeated until a record has the new one.
 	WantsBase bool
@@ -75,7 +77,9 @@ type result struct {
 	Shard   ident.Shard
 	Shipped replication.Position
 	Forks   []replication.Fork
-	// Broken says that the leader's log does not go on from where the archive's ends.
+	// Broken says that the leader's log does not go on from where the archive's ends. Forked adds that it
+	// has not merely dropped those entries, but lacks some that the archive has.
 	Broken bool
+	Forked bool `json:",omitempty"`
 	Base   *archive.Base
 }

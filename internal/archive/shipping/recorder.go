@@ -15,6 +15,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/base/wake"
+	"github.com/keelhaul/keelhaul/internal/cluster/placement"
 	"github.com/keelhaul/keelhaul/internal/journal"
 	"github.com/keelhaul/keelhaul/internal/replication"
 )
@@ -37,11 +38,12 @@ const (
 // It keeps nothing that the next cannot read from the newest record.
 type recorder struct {
 	Config
-	lead  *replication.Lead
-	place *place
-	lease *lease
-	news  *newsboard
-	call  func(context.Context, ident.Node, request) (answer, error)
+	lead   *replication.Lead
+	place  *place
+	lease  *lease
+	writer *writer
+	news   *newsboard
+	call   func(context.Context, ident.Node, request) (answer, error)
 
 	mark     string          // of the settings that the rest is for
 	last     *archive.Record // nil unless it is known to be the newest
@@ -50,15 +52,17 @@ type recorder struct {
 	lookedAt time.Time  // for pruning
 	heededAt time.Time  // a standby's request
 	patience time.Duration
+	newcomer newcomer
 }
 
 func (r *recorder) run(ctx context.Context) {
 	defer r.news.retire()
 	for ctx.Err() == nil {
 		changed, began := r.Changed(), time.Now()
-		settings := r.Table().Archive
+		t := r.Table()
+		settings := t.Archive
 		next := (<-chan time.Time)(nil)
-		if settings.On() && settings.Successor == "" {
+		if settings.On() && !stopped(t) {
 			trouble := r.round(ctx, settings)
 			if ctx.Err() == nil {
 				r.news.noteTrouble(trouble)
@@ -71,17 +75,17 @@ func (r *recorder) run(ctx context.Context) {
 		} else if settings.Successor != "" && r.confirmSeal(ctx, settings) != nil {
 			next = time.After(lookAgain)
 		}
-		r.await(ctx, settings, changed, next)
+		r.await(ctx, t, changed, next)
 	}
 }
 
-// await returns when it is time for the next round, or the settings have changed.
-func (r *recorder) await(ctx context.Context, settings api.Archiving, changed <-chan struct{}, next <-chan time.Time) {
+// await returns when it is time for the next round, or the settings or the history have changed.
+func (r *recorder) await(ctx context.Context, t *placement.Table, changed <-chan struct{}, next <-chan time.Time) {
 	for {
 		select {
 		case <-changed:
 			changed = r.Changed()
-			if r.Table().Archive == settings {
+			if now := r.Table(); now.Archive == t.Archive && now.History == t.History {
 				continue
 			}
 		case <-next:
@@ -96,9 +100,21 @@ func (r *recorder) round(ctx context.Context, settings api.Archiving) (trouble s
 	if settings.Mark != r.mark || time.Since(r.lastAt) > forgetAfter {
 		r.mark, r.last = settings.Mark, nil
 	}
+	table, began := r.Table(), time.Now()
+	isNew := !r.writer.is(table.History)
 	a, err := r.resume(ctx, settings)
+	if _, later := errors.AsType[laterHistory](err); later && isNew {
+		err = diverged{err}
+	} else if err != nil {
+		r.newcomer.failed(began)
+	} else if isNew && r.last.Number > 0 {
+		err = cmp.Or(r.probe(ctx, table), r.newcomer.look(r.last, table.History, r.Now()))
+	}
 	if err == nil {
-		err = r.record(ctx, a, settings)
+		err = r.record(ctx, a, table, settings)
+	}
+	if _, found := errors.AsType[diverged](err); found {
+		err = r.stopCluster(ctx, table, err)
 	}
 	if err != nil {
 		r.last = nil // another may have won, and a write that failed may yet have been made
@@ -112,6 +128,35 @@ func (r *recorder) round(ctx context.Context, settings api.Archiving) (trouble s
 		go r.heedStandby(ctx, a, settings)
 	}
 	return r.last.Trouble
+}
+
+// probe fails if the shards' logs lack what the archive has.
+func (r *recorder) probe(ctx context.Context, table *placement.Table) error {
+	ask := request{History: table.History, Mark: r.mark, PatienceMs: (leastPatience + r.Transport.Slack()).Milliseconds()}
+	d := r.draft(table, r.poll(ctx, r.toAll(ask), leastPatience+r.Transport.Slack()), 0)
+	r.ship(ctx, ask, d, d.probe())
+	return d.evidence()
+}
+
+// stopCluster acts on evidence that was found under a table, and returns the round's trouble.
+func (r *recorder) stopCluster(ctx context.Context, table *placement.Table, evidence error) error {
+	if settings := table.Archive; table.ClusterVersion >= divergedVersion {
+		settings.Diverged = table.History
+		if r.Configure(ctx, settings) == nil { // or a later round will
+			r.Env.Log.Error("these disks are an old copy, by their archive, and host nothing from now on; see "+
+				"`keelhaul doctor`", "why", evidence)
+		}
+	}
+	return fmt.Errorf("these disks are an old copy, by their archive: %w", evidence)
+}
+
+// draft leaves out the logs of a history that this one has given up, since its recoveries were counted apart.
+func (r *recorder) draft(table *placement.Table, standings []standing, epoch uint64) *draft {
+	d := newDraft(r.last, standings, epoch, r.Env.Rand.Uint64)
+	if slices.Contains(table.Descent.Rivals, r.last.History) {
+		d.Generations, d.Births = nil, nil
+	}
+	return d
 }
 
 // confirmSeal notes that the cluster has stopped, if every member says so. The successor must otherwise outlast the lease.
@@ -167,17 +212,20 @@ func (r *recorder) resume(ctx context.Context, settings api.Archiving) (a *archi
 	return a, nil
 }
 
-func (r *recorder) record(ctx context.Context, a *archive.Archive, settings api.Archiving) error {
-	table := r.Table()
+func (r *recorder) record(ctx context.Context, a *archive.Archive, table *placement.Table,
+	settings api.Archiving) error {
 	ask := request{History: table.History, Mark: settings.Mark, Followed: settings.Followed}
 	from := r.Now()
 	standings, epoch, trouble := r.tick(ctx, ask)
 	until := r.Now()
 
-	d := newDraft(r.last, standings, epoch, r.Env.Rand.Uint64)
+	d := r.draft(table, standings, epoch)
 	d.Cluster, d.History, d.Schedule, d.Trouble = table.Cluster, table.History, settings.ArchiveSchedule, trouble
 	d.Mark, ask.Record = settings.Mark, d.Number
-	r.ship(ctx, ask, d)
+	r.ship(ctx, ask, d, d.plan(r.Now()))
+	if err := d.evidence(); err != nil {
+		return err
+	}
 	d.finish(from.UTC(), until.UTC())
 	d.Followed = settings.Followed && (d.Followed || d.MadeCut())
 	d.Time = r.Now().UTC()
@@ -207,6 +255,8 @@ func (r *recorder) record(ctx context.Context, a *archive.Archive, settings api.
 	}
 	r.lease.renew(began, 0)
 	r.last, r.lastAt, r.origin = &d.Record, time.Now(), origin
+	r.writer.Store(&table.History)
+	r.newcomer = newcomer{}
 	r.announce(r.lead.Context())
 	return nil
 }
@@ -258,9 +308,11 @@ func (r *recorder) announce(ctx context.Context) {
 		r.news.noteCut(r.Now().Sub(cut.From))
 	}
 	age, hasCut := r.news.cutAge()
-	t, asks := r.Table(), r.toAll(request{Mark: r.mark})
+	t := r.Table()
+	asks := r.toAll(request{History: t.History, Mark: r.mark})
 	for node, ask := range asks {
 		ask.News = &news{Shipped: map[ident.Shard]uint64{}, HasCut: hasCut, CutAgeMs: age.Milliseconds()}
+		ask.News.Written = r.writer.is(t.History)
 		asks[node] = ask
 	}
 	for _, g := range r.last.Generations {
@@ -292,9 +344,9 @@ func (r *recorder) poll(ctx context.Context, asks map[ident.Node]request,
 	return standings
 }
 
-func (r *recorder) ship(ctx context.Context, ask request, d *draft) {
+func (r *recorder) ship(ctx context.Context, ask request, d *draft, plan map[ident.Node][]order) {
 	asks := map[ident.Node]request{}
-	for node, orders := range d.plan(r.Now()) {
+	for node, orders := range plan {
 		ask.Orders = orders
 		asks[node] = ask
 	}

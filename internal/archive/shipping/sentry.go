@@ -55,7 +55,7 @@ func (s *sentry) successor(settings api.Archiving) string {
 }
 
 // stopped reports whether the table says that the cluster is to host nothing, whatever the archive has from now on.
-func stopped(t *placement.Table) bool { return t.Archive.Successor != "" }
+func stopped(t *placement.Table) bool { return t.Archive.Successor != "" || t.Diverged() }
 
 func needsLease(t *placement.Table) bool { return t.Archive.Followed && !stopped(t) }
 
@@ -71,11 +71,14 @@ func (s *sentry) mayHost(t *placement.Table) bool {
 	return s.lease.holds(t.Archive)
 }
 
-// refusal is for the orders that a cluster with a successor does not take.
+// refusal is for the orders that a cluster which has stopped does not take.
 func (s *sentry) refusal(t *placement.Table) error {
 	if successor := s.successor(t.Archive); successor != "" {
 		return api.Errorf(api.CodeConflict, "cluster %s has been promoted in place of this one; to have this one work "+
 			"beside it all the same, run `keelhaul archive stop --revive`", successor)
+	} else if t.Diverged() {
+		return api.Errorf(api.CodeConflict, "the archive has turns that these disks lack; see `keelhaul doctor`, or to "+
+			"have them work without it all the same, run `keelhaul archive stop --revive`")
 	}
 	return nil
 }

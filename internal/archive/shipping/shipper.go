@@ -147,7 +147,9 @@ func (s *shipper) fill(ctx context.Context, a *archive.Archive, w *archive.Segme
 		after := j.read.Shipped
 		var err error
 		if run, j.read.Shipped, err = j.lead.ReadLog(ctx, run[:0], after, j.Through); err != nil {
-			j.read.Broken = errors.Is(err, replication.ErrNotInLog)
+			otherLog := errors.Is(err, replication.ErrOtherLog)
+			j.read.Broken = otherLog || errors.Is(err, replication.ErrNotInLog)
+			j.read.Forked = otherLog && j.lead.Descriptor().Epoch == j.Recoveries
 			if !j.read.Broken && !j.lead.Over() {
 				failure = err
 			}

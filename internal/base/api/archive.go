@@ -74,6 +74,8 @@ type Archiving struct {
 	Followed bool `json:"followed,omitempty"`
 	// Successor is the standby that has sealed the archive. The cluster then hosts nothing.
 	Successor string `json:"successor,omitempty"`
+	// Diverged is a history whose disks lack what the archive has. The cluster hosts nothing while that is its own.
+	Diverged ident.History `json:"diverged,omitempty,string"`
 }
 
 // StopArchive asks a cluster to stop archiving itself.
@@ -81,7 +83,7 @@ type StopArchive struct {
 	// NoStandby is the operator's word that no standby has been promoted, and that none is left which could be.
 	// A cluster that has agreed to have one needs it, since it no longer looks for a seal afterwards.
 	NoStandby bool `json:"no_standby,omitempty"`
-	// Revive has it do so even if it has a successor, and so work again beside that.
+	// Revive has it do so even if it has a successor or is an old copy, and so work again.
 	Revive bool `json:"revive,omitempty"`
 }
 
@@ -105,6 +107,8 @@ type ArchiveReport struct {
 	// The directory's leader says why its latest round made no cut, and how old the oldest data in the place is.
 	Trouble     string `json:"trouble,omitempty"`
 	OldestAgeMs int64  `json:"oldest_age_ms,omitempty"`
+	// OldCopy says that the cluster has stopped, since the archive has turns that its disks lack.
+	OldCopy bool `json:"old_copy,omitempty"`
 	// Lease is set if the cluster has a standby.
 	Lease *ArchiveLease `json:"lease,omitempty"`
 }
@@ -115,6 +119,18 @@ type ArchiveLease struct {
 	// RunsDown says that a renewal is overdue, and Trouble why the node's own try has failed.
 	RunsDown bool   `json:"runs_down,omitempty"`
 	Trouble  string `json:"trouble,omitempty"`
+}
+
+// ArchivedTurns is what an archive has to say about a [Recovery].
+type ArchivedTurns struct {
+	Place string `json:"place"`
+	// Unread says why the archive could not be read. The rest is then unknown.
+	Unread string `json:"unread,omitempty"`
+	// Ahead lists the plan's shards of which it has entries that the plan would give up.
+	Ahead []ident.Shard `json:"ahead,omitempty"`
+	CutMs int64         `json:"cut_ms,omitempty"` // the time that names its newest cut, if it has one
+	// History is set if the archive has gone on in one that the survivors do not know.
+	History ident.History `json:"history,omitempty,string"`
 }
 
 // LostEffect is an erasure or a call that an archive has from after a cut, and that a restore of the cut forgets.

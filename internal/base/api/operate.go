@@ -33,6 +33,8 @@ type Recover struct {
 	Overwrite []string `json:"overwrite,omitempty"`
 	// DropLaterTurns allows a plan that has [ShardRecovery.Forgone] entries.
 	DropLaterTurns bool `json:"drop_later_turns,omitempty"`
+	// DropArchivedTurns allows a plan of which the archive is [ArchivedTurns.Ahead].
+	DropArchivedTurns bool `json:"drop_archived_turns,omitempty"`
 	// TokensAbove is the highest token known from elsewhere, such as a recovery of which no survivor knows.
 	TokensAbove ident.Token `json:"tokens_above,omitempty"`
 	Confirm     string      `json:"confirm,omitempty"`
@@ -61,6 +63,8 @@ type Recovery struct {
 	// Unread lists the nodes that have set aside a disk on which some replicas, or all, cannot be read.
 	// Those count as lost, and may have had later turns than any that is kept.
 	Unread []string `json:"unread,omitempty"`
+	// Archive is nil if the cluster has none, or no shard is restarted.
+	Archive *ArchivedTurns `json:"archive,omitempty"`
 }
 
 // ShardRecovery is one shard's part in a [Recovery].
@@ -109,6 +113,11 @@ type Salvaged struct {
 // CheckForgone refuses a plan that gives up turns which a surviving disk has had, unless the request allows that.
 // Any recovery loses what only the lost disks had. This loses more: actors go back because others in their slice must.
 func (r Recover) CheckForgone(plan Recovery) error {
+	if a := plan.Archive; a != nil && len(a.Ahead) > 0 && !r.DropArchivedTurns {
+		return Errorf(CodeConflict, "nothing was done, since the archive in %s has turns that this plan would give up. "+
+			"Restore that instead, or stop the part of the cluster that still writes to it, if there is one. To give "+
+			"them up, pass --drop-archived-turns", a.Place)
+	}
 	var slices []string
 	for _, s := range plan.Shards {
 		if s.Forgone > 0 {

@@ -5,12 +5,13 @@ import (
 	"context"
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
 	pb "github.com/keelhaul/keelhaul/internal/cluster/directory/directorypb"
 	"github.com/keelhaul/keelhaul/internal/cluster/placement"
 )
 
 // SetArchiving starts the archive, changes its settings or, if they are zero, stops it. Settings that are
-// Followed only report that, and any successor.
+// Followed or Diverged only report that, and any successor.
 // The caller has seen that the cluster's version allows it. Its errors are [*api.Error].
 func (d *Directory) SetArchiving(ctx context.Context, a api.Archiving) error {
 	request := &pb.Request_Archive{Archive: cmp.Or(encodeArchiving(a), new(pb.Archiving))}
@@ -20,16 +21,20 @@ func (d *Directory) SetArchiving(ctx context.Context, a api.Archiving) error {
 func setArchiving(t *placement.Table, asked *pb.Archiving) (rows placement.Rows, _ error) {
 	old, next := t.Archive, decodeArchiving(asked)
 	switch found := next; {
-	case found.Followed: // by a node, whose other settings may be out of date
+	case found.Followed || found.Diverged != 0: // by a node, whose other settings may be out of date
 		next = old
 		if old.On() && old.StartedMs == found.StartedMs {
-			next.Followed, next.Successor = true, cmp.Or(old.Successor, found.Successor)
+			next.Followed, next.Successor = old.Followed || found.Followed, cmp.Or(old.Successor, found.Successor)
+			if found.Diverged == t.History {
+				next.Diverged = found.Diverged
+			}
 		}
 	case old.On() && next.On():
 		if err := old.MayBecome(next.Place); err != nil {
 			return rows, err
 		}
 		next.StartedMs, next.Followed, next.Successor = old.StartedMs, old.Followed, old.Successor
+		next.Diverged = old.Diverged
 	}
 	if next != old {
 		rows.Settings = new(t.Settings)
@@ -44,7 +49,7 @@ func encodeArchiving(a api.Archiving) *pb.Archiving {
 	}
 	return &pb.Archiving{
 		Place: a.Place, Mark: a.Mark, StartedMs: a.StartedMs, Followed: a.Followed, Successor: a.Successor,
-		KeepMs: a.KeepMs, BaseEveryMs: a.BaseEveryMs, CutEveryMs: a.CutEveryMs,
+		KeepMs: a.KeepMs, BaseEveryMs: a.BaseEveryMs, CutEveryMs: a.CutEveryMs, Diverged: uint64(a.Diverged),
 	}
 }
 
@@ -54,6 +59,7 @@ func decodeArchiving(a *pb.Archiving) api.Archiving {
 	}
 	return api.Archiving{
 		Place: a.Place, Mark: a.Mark, StartedMs: a.StartedMs, Followed: a.Followed, Successor: a.Successor,
+		Diverged:        ident.History(a.Diverged),
 		ArchiveSchedule: api.ArchiveSchedule{KeepMs: a.KeepMs, BaseEveryMs: a.BaseEveryMs, CutEveryMs: a.CutEveryMs},
 	}
 }

@@ -30,6 +30,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/env"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/cluster/membership"
@@ -64,6 +65,8 @@ type Config struct {
 	MostReplicas int
 	// Rewound is called as the node enters a history that was planned from its old folder. The disk is current in that.
 	Rewound func()
+	// Testify, unless nil, asks the cluster's archive what a recovery's plan would give up of it.
+	Testify func(context.Context, *placement.Table, api.Recovery) *api.ArchivedTurns
 }
 
 // Load is the work that a node does as a host.

@@ -60,6 +60,9 @@ func (d *Directory) recover(ctx context.Context, request api.Recover, history id
 			return api.Recovery{}, err
 		}
 	}
+	if len(told.Shards) > 0 && history != t.History {
+		consultArchive(ctx, d.Config, t, &told)
+	}
 	switch {
 	case request.Confirm == "":
 		return told, nil
@@ -74,6 +77,10 @@ func (d *Directory) recover(ctx context.Context, request api.Recover, history id
 	if history != t.History {
 		plan.Found(history)
 		plan.Rows.Settings.CallHoldsMs = t.WithHoldFrom(d.Env.Now())
+		if a, descent := told.Archive, &plan.Rows.Settings.Descent; a != nil && a.History != 0 &&
+			!slices.Contains(descent.Rivals, a.History) {
+			descent.Rivals = append(descent.Rivals, a.History)
+		}
 	}
 	if plan.Forced {
 		version := placement.NextRestart(t.Version)
@@ -89,6 +96,29 @@ func (d *Directory) recover(ctx context.Context, request api.Recover, history id
 	d.greeter.greetAll(ctx, enrolled(d.members.View().Members()))
 	told.Done, told.History = true, history.String()
 	return told, nil
+}
+
+// archivePatience bounds the wait for an archive, without which a recovery must work too.
+const archivePatience = 3 * time.Second
+
+// consultArchive adds the archive's evidence to a plan, and to its code, so that none is confirmed unseen.
+func consultArchive(ctx context.Context, c Config, t *placement.Table, plan *api.Recovery) {
+	if c.Testify == nil {
+		return
+	}
+	patience := archivePatience
+	if deadline, ok := ctx.Deadline(); ok {
+		patience = min(patience, time.Until(deadline)/2)
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	switch plan.Archive = c.Testify(ctx, t, *plan); {
+	case plan.Archive == nil:
+	case plan.Archive.Unread != "":
+		plan.Confirm += "_archive_unread"
+	case len(plan.Archive.Ahead) > 0:
+		plan.Confirm += "_archive_has_more"
+	}
 }
 
 // founding notes in a plan's rows the version at which they are written, if they found a history.

@@ -105,6 +105,9 @@ func (s Settings) Retentions() (now, least time.Duration) {
 // StandsBy reports whether the cluster follows an archive, and has not been promoted. It is then Restoring.
 func (s Settings) StandsBy() bool { return s.Restoring && s.Standby.Place != "" }
 
+// Diverged reports whether the archive has shown the cluster's disks to be an old copy, and no recovery has followed.
+func (s Settings) Diverged() bool { return s.Archive.Diverged != 0 && s.Archive.Diverged == s.History }
+
 // Lineage is shared by a cluster and all that are restored from it.
 func (s Settings) Lineage() ident.Cluster { return cmp.Or(s.Ancestor, s.Cluster) }
 

@@ -26,6 +26,7 @@ func archiveFindings(reports map[string]*api.Report) (found []api.Finding) {
 		if r.Lease != nil && (all.Lease == nil || r.Lease.LeftMs > all.Lease.LeftMs) {
 			all.Lease = r.Lease
 		}
+		all.OldCopy = all.OldCopy || r.OldCopy
 		all.Trouble, all.OldestAgeMs = cmp.Or(all.Trouble, r.Trouble), max(all.OldestAgeMs, r.OldestAgeMs)
 	}
 	if all == nil {
@@ -36,6 +37,13 @@ func archiveFindings(reports map[string]*api.Report) (found []api.Finding) {
 	}
 	if all.Successor != "" {
 		return nil
+	} else if all.OldCopy {
+		add("archive_ahead", api.Critical,
+			"The cluster has stopped: its disks are an old copy, and lack turns that "+all.Place+" has.",
+			"To keep those turns, run `keelhaul restore "+all.Place+" --at latest` on empty nodes. To give them up, run "+
+				"`keelhaul recover --old-folders --drop-archived-turns`. If this is a copy for a test, unplug the "+
+				"services, and run `keelhaul archive stop --revive`.")
+		return found
 	}
 	if all.Lease != nil && all.Lease.RunsDown {
 		found = append(found, leaseFinding(*all))
@@ -96,7 +104,9 @@ func closedFindings(v *api.Vitals, found []api.Finding) []api.Finding {
 			Advice:  "Send the clients there. To use these machines again, empty their data folders.",
 		}}
 	}
-	closed := func(f api.Finding) bool { return f.Check == "archive_lease" && f.Severity == api.Critical }
+	closed := func(f api.Finding) bool {
+		return f.Check == "archive_ahead" || f.Check == "archive_lease" && f.Severity == api.Critical
+	}
 	if c.StandbyOf != "" || slices.ContainsFunc(found, closed) {
 		found = slices.DeleteFunc(found, func(f api.Finding) bool {
 			return f.Check == "hostless" || f.Check == "not_ready"

@@ -515,6 +515,12 @@ func (m *Archiving) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Diverged != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Diverged))
+		i--
+		dAtA[i] = 0x49
+	}
 	if m.Followed {
 		i--
 		if m.Followed {
@@ -3199,6 +3205,9 @@ func (m *Archiving) SizeVT() (n int) {
 	if m.Followed {
 		n += 2
 	}
+	if m.Diverged != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5689,6 +5698,16 @@ func (m *Archiving) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Followed = bool(v != 0)
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Diverged", wireType)
+			}
+			m.Diverged = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Diverged = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,215 @@
+package archive_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/keelhaul/keelhaul/internal/archive"
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/storage/objects"
+	"github.com/keelhaul/keelhaul/test/membucket"
+	"github.com/keelhaul/keelhaul/test/must"
+)
+
+const recoverPath = "/v1/cluster/recover"
+
+func (s *story) plan(asked api.Recover) (plan api.Recovery) {
+	s.t.Helper()
+	answer := s.want(http.StatusOK, "", http.MethodPost, recoverPath, "", string(must.Get(json.Marshal(asked))))
+	s.Must(json.Unmarshal([]byte(answer), &plan))
+	return plan
+}
+
+// recover carries a plan out.
+func (s *story) recover(asked api.Recover) {
+	s.t.Helper()
+	asked.Confirm = s.plan(asked).Confirm
+	if !s.plan(asked).Done {
+		s.t.Fatal("there was nothing to recover")
+	}
+	time.Sleep(10 * time.Second)
+}
+
+// leaveOneDisk has the first node go on alone, and ready for a recovery.
+func (s *story) leaveOneDisk() {
+	for _, n := range s.primaries() {
+		n.PowerOff()
+	}
+	s.Nodes[0].Start()
+	time.Sleep(10 * time.Second)
+	s.ask(http.MethodPost, "/v1/cluster/vouch", "", "{}")
+	time.Sleep(5 * time.Second)
+}
+
+func (s *story) copyDisks() (copies []vfs.FS) {
+	for _, n := range s.primaries() {
+		copies = append(copies, n.CopyDisk())
+	}
+	return copies
+}
+
+func (s *story) putBack(copies []vfs.FS) {
+	for i, n := range s.primaries() {
+		n.PowerOff()
+		n.FS = copies[i]
+	}
+	s.startPrimary()
+}
+
+func (s *story) wantSameLogs(before *archive.Record) {
+	s.t.Helper()
+	after := must.Get(s.archive.Newest(s.t.Context()))
+	if after.Cut != before.Cut || sameGenerations(before, after) != len(before.Generations) {
+		s.t.Errorf("%+v has been followed by %+v", before, after)
+	}
+}
+
+func TestOldDisksStopAtTheirArchive(t *testing.T) {
+	for _, how := range []string{"behind", "forked", "with a standby", "from before a recovery"} {
+		t.Run(how, func(t *testing.T) {
+			tell(t, nil, func(s *story) {
+				s.start()
+				if how == "with a standby" {
+					s.standby(1, 0, nil)
+				}
+				s.charge(3 * time.Second)
+				time.Sleep(5 * time.Second)
+				copies, kept := s.copyDisks(), s.sent
+				if how == "from before a recovery" {
+					s.recover(api.Recover{OldFolders: true, DropArchivedTurns: true})
+				}
+				s.charge(2 * time.Second)
+				s.cut()
+				s.killPrimary()
+				last := must.Get(s.archive.Newest(s.t.Context()))
+				s.sent, s.ids = kept, "again-"
+				s.bucket.Set(membucket.Weather{Silent: how == "forked"})
+				if s.putBack(copies); how == "forked" { // its logs grow longer than the archive's
+					s.charge(20 * time.Second)
+					s.bucket.Set(membucket.Weather{})
+					time.Sleep(25 * time.Second)
+				}
+				s.wantClosed("its archive has turns")
+				s.wantFinding("archive_ahead", "--drop-archived-turns")
+				s.refusesStart(http.StatusConflict, "--revive", `{"place": "/archive"}`)
+				s.want(http.StatusConflict, "--revive", http.MethodPost, "/v1/archive/stop", "", noStandby)
+				s.wantSameLogs(last)
+
+				// It needs no archive to remember that.
+				s.bucket.Set(membucket.Weather{Silent: true})
+				s.killPrimary()
+				s.startPrimary()
+				s.wantNoHost(5 * time.Second)
+				s.bucket.Set(membucket.Weather{})
+
+				asked := api.Recover{OldFolders: true}
+				asked.Confirm = s.plan(asked).Confirm
+				s.want(http.StatusConflict, "--drop-archived-turns", http.MethodPost, recoverPath, "",
+					string(must.Get(json.Marshal(asked))))
+				s.recover(api.Recover{OldFolders: true, DropArchivedTurns: true})
+				s.charge(3 * time.Second)
+				s.wantWhole()
+				s.wantFees(s.sent)
+			})
+		})
+	}
+}
+
+// The copies are on a network of their own, but reach the bucket.
+func TestACopyForATestNeitherStopsNorOvertakesItsOriginal(t *testing.T) {
+	for name, c := range map[string]struct {
+		cutEvery  time.Duration
+		outage    bool // of the bucket, from before the copy until the copy runs
+		recovered bool // as old folders, in that outage
+	}{
+		"as a rule":        {cutEvery: time.Second},
+		"with rare cuts":   {cutEvery: 40 * time.Second},
+		"amid an outage":   {cutEvery: time.Second, outage: true},
+		"after a recovery": {cutEvery: time.Second, outage: true, recovered: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, nil, func(s *story) {
+				s.start(fmt.Sprintf(`"cut_every_ms": %d`, c.cutEvery.Milliseconds()))
+				time.Sleep(c.cutEvery)
+				first := s.cut()
+				s.bucket.Set(membucket.Weather{Silent: c.outage})
+				time.Sleep(2 * time.Second)
+
+				own := *s.Cluster
+				own.Nodes = nil
+				staging := &story{Cluster: &own, t: s.t, ids: "test-"}
+				var join, originals, copies []string
+				for _, original := range s.primaries() {
+					n := s.Add()
+					n.Config.Name, n.FS = original.Config.Name, original.CopyDisk()
+					n.Config.OpenStore = func(string) (objects.Store, error) { return s.bucket.Remote(nil), nil }
+					staging.Nodes, join = append(staging.Nodes, n), append(join, n.Config.Listen)
+					originals, copies = append(originals, ipOf(original)), append(copies, ipOf(n))
+				}
+				s.Net.Cut(originals, copies)
+				for _, n := range staging.Nodes {
+					n.Config.Join = join
+					n.Start()
+				}
+				s.charge(15 * time.Second)
+				if c.recovered {
+					staging.recover(api.Recover{OldFolders: true})
+				}
+				s.bucket.Set(membucket.Weather{})
+				s.charge(50 * time.Second)
+				staging.wantClosed("its archive has turns")
+				if last := s.wantWhole(); sameGenerations(first, last) != 3 {
+					s.t.Errorf("%+v has been followed by %+v", first, last)
+				}
+				staging.want(http.StatusOK, "", http.MethodPost, "/v1/archive/stop", "", `{"revive": true}`)
+				staging.wantReady()
+				staging.charge(time.Second)
+			})
+		})
+	}
+}
+
+func TestARecoveryAsksTheArchive(t *testing.T) {
+	for code, c := range map[string]struct{ behind, unread bool }{
+		"":                  {},
+		"_archive_has_more": {behind: true},
+		"_archive_unread":   {behind: true, unread: true},
+	} {
+		t.Run(code, func(t *testing.T) {
+			tell(t, nil, func(s *story) {
+				s.start()
+				s.charge(2 * time.Second)
+				if c.behind {
+					s.Nodes[0].PowerOff()
+					time.Sleep(5 * time.Second)
+				}
+				s.cut()
+				s.bucket.Set(membucket.Weather{Silent: true})
+				time.Sleep(2 * time.Second)
+				s.leaveOneDisk()
+				s.bucket.Set(membucket.Weather{Silent: c.unread})
+				plan := s.plan(api.Recover{})
+				if _, suffix, _ := strings.Cut(plan.Confirm, "_"); plan.Archive == nil || suffix != strings.TrimPrefix(code, "_") {
+					s.t.Fatalf("the plan is %+v", plan)
+				}
+				confirm := fmt.Sprintf(`{"confirm": %q}`, plan.Confirm)
+				if code == "_archive_has_more" {
+					s.want(http.StatusConflict, "--drop-archived-turns", http.MethodPost, recoverPath, "", confirm)
+					s.recover(api.Recover{DropArchivedTurns: true})
+				} else {
+					s.want(http.StatusOK, `"done":true`, http.MethodPost, recoverPath, "", confirm)
+				}
+				s.bucket.Set(membucket.Weather{})
+				time.Sleep(10 * time.Second)
+				s.charge(time.Second)
+				s.wantWhole()
+			})
+		})
+	}
+}
