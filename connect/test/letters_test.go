@@ -82,15 +82,23 @@ func TestRecordThatTwoSourcesRefuseCountsOnceInEach(t *testing.T) {
 	w.wantState("gate/south", "trucks", 1)
 }
 
+// The source "out" begins after the original.
 func TestSourceWithNoLetterOfItsOwnWritesOneForAnothers(t *testing.T) {
 	w := newWorld(t)
-	w.configure(twoTolls)
-	w.run()
+	w.configure(servers + "sources:\n" + tollsBy("in"))
+	c := w.run()
 	w.produce(record("k", "{}", "in", "north"))
-	letters := w.settled(1, "in", "out")
+	letter := w.wantDead("k:refused")[0]
+	w.wantCommitted(1)
+	c.stop()
+	ends := must.Get(w.kafka.admin.ListEndOffsets(t.Context(), w.topic("in"))).Offsets()
+	must.Do(t, w.kafka.admin.CommitAllOffsets(t.Context(), "keelhaul-connect."+w.name+"-out", ends))
+	w.configure(twoTolls)
+	w.command(0, "goes on at offset 1", "resume", w.name+"-out", "committed")
+	w.run()
 
-	// It is as invalid as before, and then is refused for the first time.
-	again := withoutID(letters[0])
+	// It is invalid there, and then is refused for the first time.
+	again := withoutID(letter)
 	w.produce(again)
 	w.settled(2, "in", "in", "out")
 	for i := range 2 {
@@ -138,13 +146,13 @@ func TestLettersThatArePutBackAfterAReplayCountOnceInEachSource(t *testing.T) {
 	for _, source := range []string{"-in", "-out"} {
 		w.command(0, "goes on at offset 0", "resume", w.name+source, "oldest")
 	}
-	w.settled(1, "in", "out")
+	w.settled(1, "in", "in", "out", "out") // the gates are still shut
 	c.stop()
 	c.start()
 	w.keelhaul("send", "gate/north", "open", "{}")
 	w.keelhaul("send", "gate/south", "open", "{}")
 	w.produce(withoutID(letters[0]), withoutID(letters[1]))
-	w.settled(3, "in", "out")
+	w.settled(3, "in", "in", "out", "out")
 	w.wantState("gate/north", "trucks", 1)
 	w.wantState("gate/south", "trucks", 1)
 }
@@ -174,7 +182,7 @@ func TestRecordThatWasEarlyAndThenRefusedCountsOnceAfterARestore(t *testing.T) {
 	w.wantState("gate/north", "trucks", 1)
 }
 
-func TestLetterWithARefusedIDIsRefusedAfterARestore(t *testing.T) {
+func TestLetterWithARefusedIDCountsOnceAfterARestore(t *testing.T) {
 	w := newWorld(t)
 	w.configure(servers + "sources:\n" + tollsBy("in"))
 	c := w.run()
@@ -192,7 +200,7 @@ func TestLetterWithARefusedIDIsRefusedAfterARestore(t *testing.T) {
 	w.produce(&kgo.Record{Key: letter.Key, Value: letter.Value, Headers: letter.Headers})
 	w.wantCommitted(3)
 	w.wantState("gate/north", "trucks", 1)
-	w.wantDead("k:refused", "k:refused")
+	w.wantDead("k:refused")
 }
 
 func TestActorGetsARecordFromEachOfTwoSources(t *testing.T) {
@@ -332,7 +340,7 @@ func TestReplayAsksAboutARecordWhoseRefusalNamesNoSource(t *testing.T) {
 	w.wantState("gate/north", "trucks", 1)
 }
 
-func TestRefusalCountsOnceThoughItsLetterIsDeletedAndWrittenAgain(t *testing.T) {
+func TestRefusalCountsOnceThoughItsLetterIsDeleted(t *testing.T) {
 	w := newWorld(t)
 	w.configure(twoTolls)
 	w.run()
@@ -344,7 +352,7 @@ func TestRefusalCountsOnceThoughItsLetterIsDeletedAndWrittenAgain(t *testing.T) 
 	w.settled(2, "in", "out")
 	must.Get(w.kafka.admin.DeleteRecords(t.Context(), must.Get(w.kafka.admin.ListEndOffsets(t.Context(), w.topic("dead"))).Offsets()))
 	w.produce(withoutID(letters[1]))
-	w.produce(withoutID(w.wantDead("k:refused")[0]), withoutID(letters[0]))
+	w.produce(withoutID(letters[0]), withoutID(letters[0]))
 	w.wantCommitted(5)
 	w.wantState("gate/north", "trucks", 1)
 	w.wantState("gate/south", "trucks", 1)
@@ -425,7 +433,7 @@ func TestLetterFromBeforeASourceBeganCountsAfterAChangeOfItsRule(t *testing.T) {
 	w.wantState("gate/north", "trucks", 1)
 }
 
-// A letter of 5002eb52 is like this release's, but for keelhaul-retry-id.
+// A letter of 5002eb52 is like this release's, but for the headers of its retry.
 func TestCopiesOfARefusalsLetterCountOnce(t *testing.T) {
 	t.Parallel()
 	for name, old := range map[string]bool{"of this release": false, "of 5002eb52": true} {
@@ -436,7 +444,9 @@ func TestCopiesOfARefusalsLetterCountOnce(t *testing.T) {
 			w.produce(record("k", "{}", "in", "north"))
 			letter := w.wantDead("k:refused")[0]
 			retryID := header(letter, "keelhaul-retry-id")
-			letter.Headers = slices.DeleteFunc(letter.Headers, func(h kgo.RecordHeader) bool { return old && h.Key == "keelhaul-retry-id" })
+			if old {
+				letter = asOf(letter, "keelhaul-retry-id")
+			}
 			w.keelhaul("send", "gate/north", "open", "{}")
 			w.produce(withoutID(letter), withoutID(letter))
 			w.wantCommitted(3)

@@ -77,6 +77,9 @@ func (s *Session) Fail(err error) { s.stop(err) }
 // FencesProducers reports whether the cluster has reached the version in which a send may have an [api.Producer].
 func (s *Session) FencesProducers() bool { return s.version.Load() >= api.ProducerVersion }
 
+// KnowsRetries reports whether the cluster has reached the version in which a send may have [api.HeaderRetries].
+func (s *Session) KnowsRetries() bool { return s.version.Load() >= api.RetriesVersion }
+
 // LastErasure returns the position of the turn that last erased an actor, as [api.History] has it.
 func (s *Session) LastErasure(ctx context.Context, actor ident.Actor) (uint64, error) {
 	if s.version.Load() < api.LastErasureVersion {

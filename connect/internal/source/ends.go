@@ -19,8 +19,7 @@ type ends struct {
 	basis     basis
 	descent   descent
 	present   rules
-	oldRules  map[int32]span // what was read before the rule last changed, if it has
-	replayed  bool           // a resume has ever gone back, as it does after a restore
+	began     map[int32]int64 // the first offset that the source has read, or will
 	hasLedger bool
 	brokers   *config.Kafka
 	keelhaul  *cluster.Session

@@ -23,6 +23,7 @@ type mapping struct {
 	*config.Source
 	topicID  string
 	declared map[string]api.Webhook // by message
+	old      oldLetters
 }
 
 func topicIDText(id [16]byte) string { return base64.RawURLEncoding.EncodeToString(id[:]) }
@@ -77,7 +78,12 @@ func (m *mapping) message(r *kgo.Record) (message client.Message, bad *api.Error
 		message.Key = string(r.Key)
 	}
 	if message.ID == "" && m.lacksRetryID(r) {
-		message.ID = retryID(m.own(says(r, "first-id")))
+		message.Retries = m.own(says(r, "first-id"))
+		if m.old.wasSent(r) {
+			message.ID = m.own(m.place(r))
+			return message, nil
+		}
+		message.ID = api.RetryID(message.Retries)
 		return message, errLacksRetryID
 	} else if message.ID == "" {
 		message.ID = m.carriedID(r)
@@ -87,7 +93,12 @@ func (m *mapping) message(r *kgo.Record) (message client.Message, bad *api.Error
 	if message.ID == "" {
 		message.ID = m.own(m.place(r))
 	}
-	return message, nil
+	message.Retries = m.refusedID(r, message)
+	return message, m.judgeOldRefusal(r, &message)
+}
+
+func (m *mapping) takesIDFromRecord(message string) bool {
+	return m.ID.IsSet() || m.declared[message].IDFrom != ""
 }
 
 // own is what this source makes of an id that every source of the topic can find for a record.
@@ -114,15 +125,9 @@ func (m *mapping) carriedID(r *kgo.Record) string {
 // idInHeaders is a letter's id, or the one for its retry if the operator has left that out.
 func idInHeaders(r *kgo.Record) string { return cmp.Or(says(r, "id"), says(r, "retry-id")) }
 
-// retryID is the id under which a handler is asked again after a refusal. All copies of the refusal's letter have
-// the same, whenever they are written, and so count once.
-func retryID(refused string) string {
-	digest := sha256.Sum256([]byte(refused))
-	return "retry/" + base64.RawURLEncoding.EncodeToString(digest[:16])
-}
-
 // lacksRetryID reports whether a record is a refusal's letter, as 5002eb52 wrote them, that was put back without its id.
-// Under its place each copy would count, and under any other id so would one that release has read. So it gets a new letter.
+// Under its place each copy would count, and under any other id so would one that release has read. So it gets a new letter,
+// unless it is that release's own record which is sent again.
 func (m *mapping) lacksRetryID(r *kgo.Record) bool {
 	return says(r, "code") == string(client.CodeRefused) && says(r, "first-id") != "" && m.carriedID(r) == ""
 }
@@ -156,12 +161,10 @@ func (m *mapping) place(r *kgo.Record) string {
 	return string(strconv.AppendInt(append(id, '/'), r.Timestamp.UnixMilli(), 36))
 }
 
-// liesIn reports whether an id is the [mapping.place] of a record within its partition's span.
-func (m *mapping) liesIn(spans map[int32]span, id string) bool {
-	var partition int32
-	var offset int64
-	_, err := fmt.Sscanf(id, m.topicID+"/%d/%d/", &partition, &offset)
-	return err == nil && spans[partition].from <= offset && offset < spans[partition].to
+// parsePlace reads an id that is the [mapping.place] of a record of this topic.
+func (m *mapping) parsePlace(id string) (at offsetIn, ok bool) {
+	_, err := fmt.Sscanf(id, m.topicID+"/%d/%d/", &at.partition, &at.offset)
+	return at, err == nil
 }
 
 // selected is empty only if the selector is not set.

@@ -34,10 +34,9 @@ type partition struct {
 	owned     bool
 	producer  *api.Producer // new with each assignment; nil unless the topic is compacted
 	entry     entry
-	copied    bool  // the ledger has the entry
-	bare      bool  // Kafka's tools have set the group's offset, which has yet to get its bookmark back
-	inherited int64 // from this offset on, earlier owners have had no record applied
-	refused   refusals
+	copied    bool            // the ledger has the entry
+	bare      bool            // Kafka's tools have set the group's offset, which has yet to get its bookmark back
+	inherited int64           // from this offset on, earlier owners have had no record applied
 	committed kgo.EpochOffset // by this member
 }
 
@@ -86,10 +85,7 @@ func (o *offsets) assigned(ctx context.Context, starts map[string]map[int32]kgo.
 			starts[string(o.Topic)][number] = kgo.NoResetOffset().At(s.committed)
 		}
 	}
-	refused, err := o.refusedBefore(ctx, entries)
-	if err != nil {
-		return nil, err
-	} else if err := o.writeLedger(ctx, o.kafka, entries); err != nil {
+	if err := o.writeLedger(ctx, o.kafka, entries); err != nil {
 		return nil, err
 	}
 	producers, err := o.newProducers(ctx, entries)
@@ -100,18 +96,12 @@ func (o *offsets) assigned(ctx context.Context, starts map[string]map[int32]kgo.
 		p := o.partition(number)
 		o.mu.Lock()
 		p.committed, _ = p.reached() // what it finished while another member had it may be far behind
-		p.owned, p.entry, p.copied, p.inherited, p.refused = true, entry, true, all[number].unsent, refused[number]
+		p.owned, p.entry, p.copied, p.inherited = true, entry, true, all[number].unsent
 		p.bare, p.producer = all[number].moved, producers[number]
 		o.mu.Unlock()
 	}
 	o.renewLease(ctx)
 	return starts, nil
-}
-
-func (o *offsets) refusedIn(p *partition) refusals {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	return p.refused
 }
 
 // readsFrom comes before some records of a partition are sent.

@@ -30,7 +30,7 @@ const (
 )
 
 // ownHeaders are those that a dead letter gets. A producer may use other names with the prefix.
-var ownHeaders = []string{"code", "reason", "id", "topic", "partition", "offset", "read-by", "first-id", "retry-id", "omitted"}
+var ownHeaders = []string{"code", "reason", "id", "topic", "partition", "offset", "read-by", "first-id", "retry-id", "refused-id", "refused-key", "omitted"}
 
 var errNewDeclaration = errors.New("a message now declares another place for its id or its key")
 
@@ -156,7 +156,7 @@ var (
 		"its record; add the header keelhaul-read-by with the name of the source that it is for, and put it back")
 	errLacksRetryID = api.Errorf(api.CodeInvalid, "this was a refusal's letter with no id for its retry; unless you "+
 		"put a copy of it back before the connector's upgrade, put this one back with all its headers")
-	errMayBeRefused = api.Errorf(api.CodeRefused, "a dead letter that names no source says that this record was refused, "+
+	errMayBeRefused = api.Errorf(api.CodeRefused, "a dead letter of an earlier release says that this record was refused, "+
 		"and may have been put back; only if it has not counted in this source, put this one back without keelhaul-id")
 )
 
@@ -174,7 +174,7 @@ func (m *mapping) deadLetter(r *kgo.Record, problem *client.Error) *kgo.Record {
 		if idInHeaders(r) == "" {
 			set("retry-id", m.place(r))
 		} else if says(r, "id") != "" && says(r, "code") == string(client.CodeRefused) {
-			set("retry-id", retryID(says(r, "id")))
+			set("retry-id", api.RetryID(says(r, "id")))
 		}
 		return letter
 	}
@@ -194,7 +194,15 @@ func (m *mapping) deadLetter(r *kgo.Record, problem *client.Error) *kgo.Record {
 		set("first-id", first)
 	}
 	if problem.Code == client.CodeRefused {
-		set("retry-id", retryID(id))
+		set("retry-id", api.RetryID(id))
+		message.Retries = cmp.Or(message.Retries, id)
+	}
+	if message.Retries != "" {
+		set("refused-id", message.Retries)
+		set("refused-key", message.Key)
+	} else if says(r, "refused-id") != "" && says(r, "read-by") == string(m.Name) { // it is too bad to have a message
+		set("refused-id", says(r, "refused-id"))
+		set("refused-key", says(r, "refused-key"))
 	}
 	return letter
 }

@@ -124,16 +124,22 @@ func (e *ends) begin(ctx context.Context) error {
 	if err := cmp.Or(err, e.check(partitions)); err != nil {
 		return err
 	}
-	entries := map[int32]entry{}
-	e.oldRules = map[int32]span{}
+	entries, replays := map[int32]entry{}, map[int32]int64{}
+	e.began = map[int32]int64{}
 	for number, p := range partitions {
-		e.replayed = e.replayed || p.Replay > 0
-		if changed := p.Trail[0]; changed.second() > 0 {
-			e.oldRules[number] = span{p.Began, changed.offset()}
+		if p.Replay > 0 {
+			replays[number] = p.Replay
+		}
+		e.began[number] = p.Began
+		if first := p.Trail[0]; first.second() == 0 { // its rule has never changed
+			e.began[number] = first.offset()
 		}
 		if !p.inLedger {
 			entries[number] = e.goingOn(p)
 		}
+	}
+	if e.old, err = e.readOldLetters(ctx, replays); err != nil {
+		return err
 	}
 	return e.writeLedger(ctx, e.kafka, entries)
 }

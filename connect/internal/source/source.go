@@ -46,7 +46,6 @@ type consumer struct {
 	status   *job.Status
 	offsets  *offsets
 	rejected *rejections
-	refused  map[messageID]bool // see [consumer.repeatsARefusal]
 	underWay underWay
 }
 
@@ -150,7 +149,7 @@ func (c *consumer) take(ctx context.Context, topic kgo.FetchTopic, producers map
 			return errNewTopic
 		}
 		p := c.offsets.partition(fetched.Partition)
-		items, refused := p.add(fetched.Records, producers[fetched.Partition]), c.offsets.refusedIn(p)
+		items := p.add(fetched.Records, producers[fetched.Partition])
 		if err := c.offsets.mayHold(p, producers[fetched.Partition]); err != nil {
 			return err
 		}
@@ -162,20 +161,14 @@ func (c *consumer) take(ctx context.Context, topic kgo.FetchTopic, producers map
 				continue
 			}
 			m, bad := c.message(it.Record)
-			if c.repeatsAnOldRecord(it.Record) || bad == nil && c.passesOver(refused, it.Record, m) {
+			if c.hasHadOriginal(it.Record) {
 				c.answered(it, nil, time.Time{})
 				continue
-			} else if bad == nil && refused.unnamed[it.Offset] {
-				bad = errMayBeRefused
-			}
-			if bad != nil {
+			} else if bad != nil {
 				c.rejected.add(rejection{item: it, problem: bad})
 				continue
-			} else if repeats, err := c.repeatsARefusal(ctx, it.Record, m); err != nil {
+			} else if err := c.checkRetry(m); err != nil {
 				return err
-			} else if repeats {
-				c.rejected.add(rejection{item: it, problem: api.Errorf(api.CodeRefused, "this id has been refused before, as an earlier dead letter says")})
-				continue
 			}
 			if err := c.send(it, m, time.Time{}); err != nil {
 				return err
@@ -264,7 +257,7 @@ func (c *consumer) delay(ctx context.Context) error {
 		return nil
 	}
 	m, bad := c.message(it.Record)
-	if m.Ordering, m.Producer = client.AnyOrder, c.producerOf(it); bad != nil {
+	if m.Ordering, m.Producer = client.AnyOrder, c.producerOf(it); bad != nil || c.checkRetry(m) != nil {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
