@@ -68,6 +68,7 @@ func verifyCommand(term *terminal) *cobra.Command {
 func restoreCommand(conn *connection, term *terminal) *cobra.Command {
 	var o backup.Options
 	var target backup.Target
+	var settle bool
 	var wait time.Duration
 	var cut cutFlags
 	cmd := &cobra.Command{
@@ -93,7 +94,8 @@ The new one holds its calls to services until "keelhaul calls release".
 	flags.IntVar(&target.Shape.Shards, "shards", 0, "how many shards to start with (default: to suit the nodes)")
 	flags.IntVar(&target.Shape.Replicas, "replicas", 0, "copies of each shard (default 3)")
 	flags.Uint64Var((*uint64)(&target.TokensAbove), "tokens-above", 0, "a `token` from an earlier restore, for the new ones to exceed too")
-	flags.BoolVar(&target.ReleaseCalls, "release-calls", false, "let calls leave at once, although some may repeat those of lost turns")
+	flags.BoolVar(&target.ReleaseCalls, "release-calls", false, "release the calls at once and unchecked, as \"calls release --yes\" does")
+	flags.BoolVar(&settle, "settle-calls", false, "with that, park none as a possible repeat: your word that no lost call matters, as in a drill")
 	flags.Func("schemas", "a `file` with the record of schemas, for a backup that an older command took without it", func(path string) (err error) {
 		target.Schemas, err = os.ReadFile(path)
 		return err
@@ -105,7 +107,10 @@ The new one holds its calls to services until "keelhaul calls release".
 	onBackup(term, cmd, &o, "Restored", func(ctx context.Context, store backup.Store) (m *backup.Manifest, err error) {
 		if target.Shape.Nodes < 1 {
 			return nil, usagef("--nodes must be at least 1")
+		} else if settle && !target.ReleaseCalls {
+			return nil, usagef("--settle-calls needs --release-calls")
 		}
+		target.Unsettled = !settle
 		target.Cluster = &backup.Cluster{URLs: conn.urls, HTTP: conn.http}
 		target.Found = func(ctx context.Context, request api.Init) error {
 			ctx, cancel := context.WithTimeout(ctx, wait)
@@ -119,6 +124,8 @@ The new one holds its calls to services until "keelhaul calls release".
 		}
 		if err == nil && !target.ReleaseCalls {
 			fmt.Fprintln(term.log, heldNotice)
+		} else if err == nil && !settle {
+			warnOfLateCalls(ctx, conn, term.log)
 		}
 		if err == nil {
 			noteHeldServices(ctx, conn, term.log)

@@ -50,6 +50,9 @@ With --service it ends the hold that "calls hold" has put on that service, and n
 				return releaseService(ctx, conn, term, service)
 			}
 			seen, err := currentHold(ctx, conn) // first, so that nothing is checked under an earlier one
+			if err == nil && seen != "" {
+				err = needParkingHosts(ctx, conn)
+			}
 			settled := false
 			if err == nil && seen != "" {
 				settled, err = agreeToRelease(ctx, conn, term, files, yes)
@@ -94,6 +97,25 @@ With --service it ends the hold that "calls hold" has put on that service, and n
 	return cmd
 }
 
+// needParkingHosts fails while a node might send a call that may be a repeat, which the others would park.
+func needParkingHosts(ctx context.Context, conn *connection) error {
+	cluster, err := conn.view(ctx)
+	if err != nil || cluster.Version >= api.UnsettledVersion {
+		return err
+	}
+	var v api.Vitals
+	if err := conn.get(ctx, "/v1/cluster/vitals", &v); err != nil {
+		return err
+	}
+	for _, n := range cluster.Nodes {
+		if report := v.Reports[n.Name]; report == nil || !report.ParksCalls {
+			return api.Errorf(api.CodeConflict, "calls are still held, since node %s may run an earlier release, "+
+				"which would send those that may be repeats; upgrade or remove it first", n.Name)
+		}
+	}
+	return nil
+}
+
 // warnOfLateCalls says whether anything guards against a lost call that is made again after an unsettled release.
 func warnOfLateCalls(ctx context.Context, conn *connection, log io.Writer) {
 	const risk = "Work from before this release may yet repeat a lost call"
@@ -101,8 +123,8 @@ func warnOfLateCalls(ctx context.Context, conn *connection, log io.Writer) {
 	case err != nil:
 		fmt.Fprintln(log, risk+". See in `keelhaul status` whether such calls are parked.")
 	case cluster.Version < api.UnsettledVersion:
-		fmt.Fprintf(log, "%s, under another key. This cluster has version %d: upgraded nodes park every unnamed call "+
-			"of mail or a timer, and the others none. Finish the upgrade, and run `keelhaul calls settle`.\n",
+		fmt.Fprintf(log, "%s, under another key. This cluster has version %d, and so parks every unnamed call "+
+			"of mail or a timer. Finish the upgrade, and run `keelhaul calls settle`.\n",
 			risk, cluster.Version)
 	case cluster.EarlierLosses:
 		fmt.Fprintln(log, risk+", also of an earlier restore or recovery, "+

@@ -23,11 +23,14 @@ const (
 	lostKey  = "7b0c9d52-1a2b-4c3d-8e4f-00000000000c"
 )
 
+const upgraded = `{"node": "n1", "in_majority": true, "version": 13}`
+
 // heldCluster knows firstKey and laterKey, on pages of their own.
 func heldCluster(t *testing.T) (url string, releases *atomic.Int64) {
 	releases = new(atomic.Int64)
 	node := http.NewServeMux()
 	node.Handle("GET /v1/calls", saying(200, `{"held": true, "hold": "1f", "calls": []}`))
+	node.Handle("GET /v1/cluster", saying(200, upgraded))
 	node.HandleFunc("GET /v1/calls/keys", func(w http.ResponseWriter, r *http.Request) {
 		_, _ = io.WriteString(w, map[string]string{
 			"":  `{"keys": ["` + firstKey + `"], "next": "1"}`,
@@ -75,7 +78,7 @@ func TestCallsAreReleasedOnlyOnTheServicesKeysOrTheOperatorsWord(t *testing.T) {
 
 func TestOnlyKnownKeysOrTheOperatorsWordSettleTheBooks(t *testing.T) {
 	known, lost := keysFile(t, firstKey), keysFile(t, lostKey)
-	const held, unsettled = `"hold": "1f", "calls_held": "1f"`, `"calls_unsettled": "1f", "version": 13`
+	const held, unsettled = `"hold": "1f", "calls_held": "1f", "version": 13`, `"calls_unsettled": "1f", "version": 13`
 	for _, c := range []struct {
 		cluster, command, order string
 		code                    int
@@ -112,21 +115,32 @@ func TestOnlyKnownKeysOrTheOperatorsWordSettleTheBooks(t *testing.T) {
 	}
 }
 
-func TestReleasePromisesParkingOnlyWhereTheClusterDoesIt(t *testing.T) {
-	for cluster, says := range map[string]string{
-		`{"node": "n1", "in_majority": true, "version": 12}`: "and the others none",
-		`{"node": "n1", "in_majority": true, "version": 13}`: "are parked until",
-		`no answer`: "whether such calls are parked",
+func TestCallsAreReleasedOnlyWhereEveryNodeParksRepeats(t *testing.T) {
+	const version12 = `{"node": "n1", "in_majority": true, "version": 12, "nodes": [{"name": "n1"}, {"name": "n2"}]}`
+	for _, c := range []struct {
+		cluster, secondReport string
+		code                  int
+		says                  string
+	}{
+		{upgraded, "null", exitOK, "are parked until"},
+		{version12, `{"parks_calls": true}`, exitOK, "parks every unnamed call"},
+		{version12, `{}`, exitFailed, "node n2 may run an earlier release"},
+		{version12, "null", exitFailed, "node n2 may run an earlier release"},
 	} {
+		var released atomic.Bool
 		node := http.NewServeMux()
 		node.Handle("GET /v1/calls", saying(200, `{"hold": "1f"}`))
-		node.Handle("GET /v1/cluster", saying(200, cluster))
-		node.Handle("POST /v1/calls/release", saying(200, "{}"))
+		node.Handle("GET /v1/cluster", saying(200, c.cluster))
+		node.Handle("GET /v1/cluster/vitals", saying(200, `{"cluster": {}, "reports": {"n1": {"parks_calls": true}, "n2": `+c.secondReport+`}}`))
+		node.HandleFunc("POST /v1/calls/release", func(w http.ResponseWriter, _ *http.Request) {
+			released.Store(true)
+			_, _ = io.WriteString(w, "{}")
+		})
 		var said bytes.Buffer
 		term := &terminal{out: &said, log: &said}
 		code := run(t.Context(), new(connection), term, strings.Fields("calls release --yes --url "+scripted(t, node.ServeHTTP)))
-		if code != exitOK || !strings.Contains(said.String(), says) {
-			t.Errorf("given %s it exited %d, and did not say %q:\n%s", cluster, code, says, &said)
+		if code != c.code || !strings.Contains(said.String(), c.says) || released.Load() != (code == exitOK) {
+			t.Errorf("given %s and %s it exited %d, and did not say %q:\n%s", c.cluster, c.secondReport, code, c.says, &said)
 		}
 	}
 }
@@ -134,6 +148,7 @@ func TestReleasePromisesParkingOnlyWhereTheClusterDoesIt(t *testing.T) {
 func TestReleaseNamesTheServicesThatAreStillHeld(t *testing.T) {
 	node := http.NewServeMux()
 	node.Handle("GET /v1/calls", saying(200, `{"hold": "1f", "held_services": [{"service": "bank", "since_ms": 1}]}`))
+	node.Handle("GET /v1/cluster", saying(200, upgraded))
 	node.Handle("POST /v1/calls/release", saying(200, "{}"))
 	url := scripted(t, node.ServeHTTP)
 	expect(t, "calls release --yes --url "+url, exitOK, "still held.*calls release --service bank")

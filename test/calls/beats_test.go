@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/keelhaul/keelhaul/internal/base/api"
 )
 
 // regroupBeats has a restore lose so many of a timer's first three beats, each of which has called. The rest fall in the outage.
@@ -32,6 +34,13 @@ func TestCallForASumOfBeatsIsHeldAfterARestore(t *testing.T) {
 				if unknown := s.unknownCents(); unknown != max(lost-1, 0) {
 					s.t.Errorf("the bank has taken %d under keys that the cluster does not know", unknown)
 				}
+				s.release()
+				s.wantTaken(lost)
+				if parked := get[api.StuckList](s, "/v1/parked").Messages; len(parked) != 1 || parked[0].Doubt != api.SumOfBeats {
+					s.t.Errorf("after the release, these are parked: %+v", parked)
+				}
+				time.Sleep(time.Minute) // a single beat is in no doubt
+				s.wantTaken(lost + 1)
 			})
 		})
 	}

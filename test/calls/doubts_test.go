@@ -1,15 +1,19 @@
 package calls_test
 
 import (
+	"context"
 	"encoding/json"
 	"net/http"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/journal"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
+	"github.com/keelhaul/keelhaul/internal/ops/backup"
 )
 
 // onlyDoubt waits until one call is parked for a doubt, and checks that neither time nor a failover sends it.
@@ -399,4 +403,29 @@ func TestUndatedHoldNeverMovesADeadline(t *testing.T) {
 			t.Errorf("after %+v the deadline is %d, and undated is %t", c.hold, got, !c.undated)
 		}
 	}
+}
+
+func TestRestoreThatReleasesItsCallsLeavesTheBooksOpen(t *testing.T) {
+	inShop(t, func(s *shop) {
+		s.order("1", order{Cents: 900, ByStranger: true, After: time.Minute})
+		store := s.backUp()
+		time.Sleep(2 * time.Minute)
+		s.powerOff()
+		for _, n := range s.Nodes {
+			n.FS = vfs.NewCrashableMem()
+			n.Start()
+		}
+		time.Sleep(time.Second)
+		_, err := backup.Restore(s.t.Context(), store, backup.Target{
+			Cluster: &backup.Cluster{URLs: []string{s.Nodes[0].URL}, HTTP: s.HTTP}, Shape: api.Init{Nodes: 3},
+			ReleaseCalls: true, Unsettled: true,
+			Found: func(_ context.Context, request api.Init) error {
+				s.want(http.StatusOK, "/v1/cluster/init", "", request)
+				return nil
+			},
+		}, backup.Options{})
+		s.Must(err)
+		s.onlyDoubt(api.KeyMayDiffer)
+		s.wantTaken(900)
+	})
 }

@@ -29,6 +29,8 @@ type Report struct {
 	Build   string `json:"build"`             // the version, and the start of a digest of the executable
 	Keys    string `json:"keys,omitempty"`    // their fingerprint; empty if it is insecure
 	Waiting string `json:"waiting,omitempty"` // why it takes no sends
+	// ParksCalls says that it parks calls in doubt, also in a cluster that it holds at version 12. That release's own nodes do not.
+	ParksCalls bool `json:"parks_calls,omitempty"`
 	// AwaitsVouch is as in [Standing].
 	AwaitsVouch string `json:"awaits_vouch,omitempty"`
 	// ClockMs is the least by which its clock is ahead of the asking node's.

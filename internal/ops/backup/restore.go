@@ -71,6 +71,8 @@ type Target struct {
 	TokensAbove ident.Token
 	// ReleaseCalls has the cluster open without a hold. One of cluster version 12 is released just after it opens.
 	ReleaseCalls bool
+	// Unsettled has that happen to any cluster, and leaves its books open: see [api.ReleaseCalls.Settled].
+	Unsettled bool
 	// Schemas is a file with the record of schemas, for a backup that has lost it. See [ErrNoSchemas].
 	Schemas []byte
 }
@@ -106,7 +108,7 @@ func Restore(ctx context.Context, store Store, t Target, o Options) (*Manifest, 
 	}
 	var opened api.Cluster
 	err = retry(ctx, func() error {
-		path := fmt.Sprint("/v1/restore/finish?release_calls=", t.ReleaseCalls)
+		path := fmt.Sprint("/v1/restore/finish?release_calls=", t.ReleaseCalls && !t.Unsettled)
 		return t.anyNode(ctx, http.MethodPost, path, map[string]string{"backup": name}, &opened)
 	})
 	if err != nil || !t.ReleaseCalls || opened.CallsHeld == "" {

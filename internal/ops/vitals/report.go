@@ -93,6 +93,7 @@ func (r reading) histogram(name string, values ...string) (h histogram) {
 func (r reading) report(last reading) answer {
 	level := func(name string) int64 { return int64(r.sum(name)) }
 	a := answer{Report: api.Report{
+		ParksCalls:  true,
 		Actors:      level("keelhaul_host_actors"),
 		Parked:      level("keelhaul_host_parked"),
 		TimersLateS: level("keelhaul_host_timers_late_seconds"),

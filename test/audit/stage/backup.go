@@ -118,7 +118,7 @@ func (s *stage) destroy(heirs []*node) {
 
 func (s *stage) restore(place string, flags ...string) {
 	start := record.Now()
-	s.operate(s.nodes()[0], append([]string{"restore", place, "--release-calls"}, flags...)...)
+	s.operate(s.nodes()[0], append([]string{"restore", place, "--release-calls", "--settle-calls"}, flags...)...)
 	s.record.Add(record.Event{Kind: record.Restore, Start: start})
 	s.awaitWhole("restore")
 }
