@@ -131,7 +131,7 @@ func TestCallsAreReleasedOnlyWhereEveryNodeParksRepeats(t *testing.T) {
 		node := http.NewServeMux()
 		node.Handle("GET /v1/calls", saying(200, `{"hold": "1f"}`))
 		node.Handle("GET /v1/cluster", saying(200, c.cluster))
-		node.Handle("GET /v1/cluster/vitals", saying(200, `{"cluster": {}, "reports": {"n1": {"parks_calls": true}, "n2": `+c.secondReport+`}}`))
+		node.Handle("GET /v1/cluster/vitals", saying(200, `{"cluster": {}, "findings": [], "reports": {"n1": {"parks_calls": true}, "n2": `+c.secondReport+`}}`))
 		node.HandleFunc("POST /v1/calls/release", func(w http.ResponseWriter, _ *http.Request) {
 			released.Store(true)
 			_, _ = io.WriteString(w, "{}")
