@@ -176,6 +176,9 @@ func (k *workerType) addStates(t *app.Type, schemas []worker.Schema) error {
 	}
 	codec.earlier, codec.present = codec.earlier[:len(schemas)-1], k.present().version
 	t.State, t.Places = codec.present.typ, codec.places()
+	for i := range t.Places {
+		t.Places[i].Readings = k.states[i].readings
+	}
 	if len(schemas) > 1 {
 		t.MigratesTo = k.version()
 	}
@@ -273,6 +276,11 @@ func (w *workerProgram) replaceStub(stub *app.Type) error {
 			return fmt.Errorf("the Go stub of %q: %w", name, err)
 		}
 		receiver := w.types[stub.Name].handlers[name].message
+		outline, _ := values.OutlineOf(sent.codec.Schema()) // checkSender has read it
+		if field := receiver.shape.TakesZeroForDefault(outline); field != "" {
+			return fmt.Errorf("the Go stub of %q leaves out a zero of %q, for which its receiver would take a default: "+
+				"drop omitempty or omitzero, or to mean the default, make the field a pointer", name, field)
+		}
 		sent.receiver = func(json []byte) ([]byte, error) { return receiver.store(json, shape.Go) }
 	}
 	return nil

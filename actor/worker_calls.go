@@ -33,6 +33,11 @@ func (w *workerProgram) provider(number int, d worker.Service) (Provider, error)
 		Timeout: min(cmp.Or(microseconds(d.TimeoutUs), 10*time.Second), app.LongestTimeout),
 	}
 	p.bind = func(service *app.Service, _ *place) {
+		for i := range service.Places {
+			if service.Places[i].Name == "request" {
+				service.Places[i].Readings = requests.readings
+			}
+		}
 		service.Reply = func(body []byte) (app.Result, error) { return replies.result(body, shape.Client) }
 		service.Try = func(ctx context.Context, key string, body []byte) (app.Result, error) {
 			request, err := requests.appendJSON(fmt.Appendf(nil, "%d\t%s\t", number, key), body)

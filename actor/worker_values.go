@@ -72,6 +72,12 @@ func (s *shaped) outline(schema []byte) (*values.Outline, error) {
 	return o, err
 }
 
+// readings is [app.Place.Readings].
+func (s *shaped) readings(schema []byte) map[string]string {
+	written, _ := values.OutlineOf(schema) // nil for a damaged one, which the gate reports
+	return s.shape.Readings(written)
+}
+
 // shapedPlace is a [place] whose type is a worker's.
 type shapedPlace struct {
 	*place
@@ -93,6 +99,12 @@ func newShapedPlace(schema worker.Schema, name, what string) (*shapedPlace, erro
 	}
 	p.ofWorker = true
 	return &shapedPlace{p, &shaped{shape: s, stored: p.codec, what: what}}, nil
+}
+
+func (p *shapedPlace) listed(name string) app.Place {
+	listed := p.place.listed(name)
+	listed.Readings = p.readings
+	return listed
 }
 
 // store makes a stored message of some JSON.

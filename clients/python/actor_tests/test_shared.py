@@ -2,12 +2,14 @@
 
 import json
 import re
-from datetime import timedelta
+from dataclasses import dataclass, field
+from datetime import datetime, timedelta
 from pathlib import Path
 from typing import Any, Literal
 from unittest import TestCase
 
-from pydantic import BaseModel, Field, JsonValue
+from pydantic import BaseModel, Field, JsonValue, create_model, model_serializer
+from pydantic_core import to_jsonable_python
 
 from keelhaul import actors as kh
 
@@ -160,6 +162,92 @@ def to_cents(old: Euros) -> Cents:
     return Cents(cents=100 * old.euros)
 
 
+class Tidy(BaseModel):
+    """To the node, such a model is a dictionary of any JSON."""
+
+    @model_serializer(mode="wrap")
+    def without_nulls(self, write: Any) -> dict[str, Any]:
+        return {name: value for name, value in write(self).items() if value is not None}
+
+
+def add_release(name: str, base: type[BaseModel] = BaseModel, **fields: Any) -> None:
+    """Its actor keeps what it is sent, and answers a touch with its state."""
+    state: Any = create_model("State", __base__=base, **fields)
+    RELEASES[name] = kh.Actor("tab", state)
+
+    def keep(t: Any, m: Any) -> None:
+        t.state = m
+
+    def touch(t: Any, m: Any) -> Any:
+        return t.state
+
+    keep.__annotations__ = {"t": Any, "m": state, "return": None}
+    touch.__annotations__ = {"t": Any, "m": Nothing, "return": state}
+    RELEASES[name].on(f"keep_{name}")(keep)
+    RELEASES[name].on(f"touch_{name}")(touch)
+
+
+add_release("set", Tidy, fees=(set[int], set()))
+add_release("list", Tidy, fees=(list[int], []))
+add_release("euros", owed=(int, 0), currency=(str, "EUR"))
+add_release("dollars", owed=(int, 0), currency=(str, "USD"))
+add_release("tidy", Tidy, owed=(int, 0))
+add_release("tidy_points", Tidy, owed=(int, 0), points=(int, 0))
+add_release("bare", owed=(int, 0))
+add_release("rate", owed=(int, 0), rate=(float, 0))
+add_release("dropped", owed=(int, 0), rate=(kh.Dropped, None))
+add_release("returned", owed=(int, 0), rate=(float, 0), more=(int, 0))
+
+
+class Cargo(BaseModel):
+    id: str
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, Cargo) and self.id == other.id
+
+
+class InsuredCargo(Cargo):
+    cents: int = 900
+
+
+@dataclass
+class Voyage:
+    stops: list[str] = field(default_factory=list)
+    times: list[datetime] = field(default_factory=list)
+    cargo: list[Cargo] = field(default_factory=list)
+
+
+class Stop(BaseModel):
+    port: str
+    at: datetime
+    then: Literal["", "misspell", "subclass"] = ""
+
+
+ship = kh.Actor("ship", Voyage)
+
+
+@ship.on("stop")
+def stop(t: kh.Turn[Voyage], m: Stop) -> Voyage:
+    t.state.stops.append(m.port)
+    t.state.times.append(m.at)
+    if m.then == "misspell":
+        t.state.stop = m.port  # type: ignore[attr-defined]
+    elif m.then == "subclass":
+        t.state.cargo.append(InsuredCargo(id="c"))
+    return t.state
+
+
+@ship.index("last")
+def last_by_name(state: Voyage) -> str | None:
+    state.stops.sort()
+    return state.stops.pop() if state.stops else None
+
+
+@ship.index("stops")
+def stops(state: Voyage) -> int:
+    return len(state.stops)
+
+
 ERRORS = {"refused": kh.Refusal, "not_yet": kh.NotYet, "failed": kh.TurnFailed, "rejected": kh.DeclarationError}
 
 
@@ -168,13 +256,13 @@ def take(w: kh.World, types: dict[str, kh.Actor[Any]], step: dict[str, Any]) -> 
     if verb in ("advance", "outage"):
         return getattr(w, verb)(timedelta(seconds=subject))
     if verb == "deploy":
-        w.deploy(jar, safe, doubling, RELEASES[subject])
+        w.deploy(jar, safe, ship, doubling, RELEASES[subject])
         return types.update(tab=RELEASES[subject])
     name, key, *message = subject.split("/")
     if verb == "send":
         return w.send_json(types[name], key, message[0], step["body"])
     if verb == "read":
-        return w.read(types[name], key).model_dump()
+        return to_jsonable_python(w.read(types[name], key))
     return getattr(w, verb)(types[name], key, **step.get("where", {}))
 
 
@@ -182,8 +270,8 @@ class Shared(TestCase):
     def test_the_shared_cases(self) -> None:
         cases = json.loads((Path(__file__).parents[2] / "testdata/actor_cases.json").read_text())
         for name, steps in cases.items():
-            with self.subTest(name), kh.World(jar, safe, doubling) as w:
-                types: dict[str, kh.Actor[Any]] = {"jar": jar, "safe": safe}
+            with self.subTest(name), kh.World(jar, safe, ship, doubling) as w:
+                types: dict[str, kh.Actor[Any]] = {"jar": jar, "safe": safe, "ship": ship}
                 for step in steps:
                     if word := next((word for word in ERRORS if word in step), None):
                         with self.assertRaisesRegex(ERRORS[word], re.escape(step[word]), msg=step):

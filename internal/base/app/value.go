@@ -96,6 +96,9 @@ type Place struct {
 	Judge func(value []byte) error
 	// Fits is Judge as far as that needs none of the program's methods, which may hang or end the process.
 	Fits func(value []byte) error
+	// Readings is set for a worker's type. It says what that makes of the values of some schema, beyond what the
+	// schemas say, in words and by path. The caller may keep the map.
+	Readings func(schema []byte) map[string]string
 	// NoOldValues, if not nil, says what the program must declare before any value from before cluster version 11 is read here.
 	NoOldValues error
 }

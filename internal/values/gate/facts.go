@@ -65,9 +65,10 @@ func (r Record) informed(e, own Entry) (_ Entry, changed bool) {
 	if own.codec == nil || e.ReadOnly || e.Place != own.Place {
 		return e, false
 	}
+	e, changed = withReadings(e, own)
 	if e.Unmarked == nil {
 		e.Unmarked = own.codec.Unmarked(e.Schema)
-		changed = e.Unmarked != nil
+		changed = changed || e.Unmarked != nil
 	}
 	if e.Meaning == Unknown {
 		e.Meaning, changed = 0, true
@@ -92,7 +93,7 @@ func (r Record) misreadings(recorded, own Entry) []values.Misfit {
 		misfits = append(misfits, values.Misfit{Refused: true, Why: "has an actor.Convert that may have given stored fields another meaning, and the backup does not say whether its cluster had deleted that: " +
 			"restore under a release that has the Convert, and if it changes no meaning, actor.SameMeaning"})
 	}
-	return append(misfits, r.refoldings(recorded, own)...)
+	return slices.Concat(misfits, r.refoldings(recorded, own), otherReadings(recorded, own))
 }
 
 // refoldings refuses a release that would begin to convert the values from before a recorded entry's fold.

@@ -60,10 +60,13 @@ type Entry struct {
 	Meaning Meaning `json:"meaning,omitempty"`
 	// Unmarked is [values.Codec.Unmarked] of the first release that ran at that version. It is empty for a schema that came later.
 	Unmarked []string `json:"unmarked,omitzero"`
+	// Readings is how workers have read its values: see readings.go.
+	Readings map[string]string `json:"readings,omitempty"`
 
 	// These are as in app.Place, and only in a [Release].
 	codec       *values.Codec
 	judge, fits func(value []byte) error
+	readings    func(schema []byte) map[string]string
 	// clients has the forms of a message that clients may send, and of its reply.
 	clients []ClientForm
 }

@@ -60,7 +60,7 @@ func ReleaseOf(types app.Registry, services app.Services, build string) (r Relea
 
 func entryOf(place Place, p app.Place, build string) Entry {
 	codec := p.Codec.(*values.Codec)
-	e := Entry{Place: place, ReadOnly: !p.Written, Build: build, Schema: p.Schema, Leaves: codec.LeafTypes(), codec: codec, judge: p.Judge, fits: p.Fits}
+	e := Entry{Place: place, ReadOnly: !p.Written, Build: build, Schema: p.Schema, Leaves: codec.LeafTypes(), codec: codec, judge: p.Judge, fits: p.Fits, readings: p.Readings}
 	if p.Written {
 		e.Unmarked = codec.Unmarked(p.Schema)[:0:0] // it marks all that it writes itself
 	}
@@ -78,7 +78,7 @@ func (r Release) withoutLeaves() Release {
 
 // WithoutClients is the release as a cluster records it before [ClientsVersion].
 func (r Release) WithoutClients() Release {
-	r = slices.Clone(r)
+	r = r.withoutReadings()
 	for i := range r {
 		r[i].clients = nil
 	}
@@ -92,6 +92,8 @@ func (r Release) recordedAt(version uint32) Release {
 		return r.withoutLeaves()
 	case version < ClientsVersion:
 		return r.WithoutClients()
+	case version < ReadingsVersion:
+		return r.withoutReadings()
 	}
 	return r
 }

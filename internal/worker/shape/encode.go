@@ -139,6 +139,8 @@ func (s *Shape) appendObject(b []byte, v reflect.Value, written *values.Outline)
 			continue
 		case saved && value.IsValid():
 			b, m = f.append(append(b, f.quoted...), value, inner)
+		case inner != nil && !written.Pointers[f.name]: // a zero that Go has left out
+			b, m = f.append(append(b, f.quoted...), reflect.Zero(f.Type), inner)
 		case saved && (written == nil || !written.Omits[f.name]):
 			m = misfit("was saved as null, which it can no longer be: allow null again, or migrate")
 		case f.fallback == nil:

@@ -48,6 +48,8 @@ type Shape struct {
 	elem   *Shape
 	fields []field
 	named  map[string]int
+	// unique says that a list is a set.
+	unique bool
 	// begins, unless nil, matches the texts that it takes. Lenient decoders read a string of digits as a time.
 	begins *regexp.Regexp
 }
@@ -170,7 +172,11 @@ func (p *parser) parse(schema jsontext.Value, path string) (*Shape, error) {
 	case scalars[string(k.Type)] != nil:
 		return scalars[string(k.Type)], nil
 	case isArray:
-		return p.holder(list, k.Items, path+"[]")
+		s, err := p.holder(list, k.Items, path+"[]")
+		if err == nil {
+			s.unique = string(k.Others["uniqueItems"]) == "true"
+		}
+		return s, err
 	case isObject && k.Properties == nil && string(k.Additional) != "false":
 		return p.holder(dictionary, k.Additional, path+"[]")
 	case isObject && k.Additional != nil && string(k.Additional) != "false":

@@ -124,6 +124,44 @@ func TestAnotherReleasesValueIsNeverGuessedAt(t *testing.T) {
 	}
 }
 
+func TestAZeroThatGoLeavesOutIsNoDefault(t *testing.T) {
+	type (
+		given struct {
+			F int `json:"f"`
+		}
+		omitted struct {
+			F int `json:"f,omitempty"`
+		}
+		pointer struct {
+			F *int `json:"f,omitempty"`
+		}
+		within struct {
+			F []omitted `json:"f"`
+		}
+	)
+	five := withField(`{"type":"integer","default":5}`)
+	for _, c := range []struct {
+		value              any
+		to, stored, asMail string
+	}{
+		{&given{}, five, `{"f":0}`, ""},
+		{&omitted{}, five, `{"f":0}`, "f"},
+		{&omitted{}, withField(`{"type":"integer","default":0}`), `{"f":0}`, ""},
+		{&pointer{}, five, `{"f":5}`, ""},
+		{&within{make([]omitted, 1)}, withField(`{"type":"array","default":[],"items":` + five + `}`), `{"f":[{"f":0}]}`, "f.f"},
+	} {
+		writes, reader := must.Get(values.For(reflect.TypeOf(c.value).Elem())), must.Get(Parse([]byte(c.to), ""))
+		outline, read := must.Get(values.OutlineOf(writes.Schema())), reflect.New(reader.Type).Interface()
+		must.Do(t, must.Get(values.For(reader.Type)).Decode(must.Get(writes.Encode(nil, c.value)), 0, read))
+		if got, err := reader.Append(nil, read, outline); string(got) != c.stored {
+			t.Errorf("a stored %T is read as %s, %v", c.value, got, err)
+		}
+		if got := reader.TakesZeroForDefault(outline); got != c.asMail {
+			t.Errorf("as mail, a %T is refused for %q", c.value, got)
+		}
+	}
+}
+
 // FuzzDecode wants whatever is accepted to be stored and written again without change, and on one line.
 func FuzzDecode(f *testing.F) {
 	for body := range bodies {

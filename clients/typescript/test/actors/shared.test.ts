@@ -89,6 +89,49 @@ for (const tab of [releases.renamed, releases.migrated]) {
 }
 releases.migrated.migrate(1, Euros, (old) => ({ cents: 100 * old.euros }));
 
+/** Its actor keeps what it is sent, and answers a touch with its state. */
+function addRelease(name: string, fields: Record<string, z.ZodType>): void {
+  const State = z.object(fields);
+  const tab = kh.actor("tab", State);
+  tab.on(`keep_${name}`, { body: State }, (t, m) => void (t.state = m));
+  tab.on(`touch_${name}`, { body: Nothing, reply: State }, (t) => t.state);
+  Object.assign(releases, { [name]: tab });
+}
+
+const [whole, rate, fees] = [z.int().default(0), z.number().default(0), z.array(z.int())];
+addRelease("set", { fees: fees.refine((all) => new Set(all).size === all.length).default([]) });
+addRelease("list", { fees: fees.default([]) });
+addRelease("euros", { owed: whole, currency: z.string().default("EUR") });
+addRelease("dollars", { owed: whole, currency: z.string().default("USD") });
+addRelease("tidy", { owed: whole }); // zod has no serializers
+addRelease("tidy_points", { owed: whole, points: whole });
+addRelease("bare", { owed: whole });
+addRelease("rate", { owed: whole, rate });
+addRelease("dropped", { owed: whole, rate: kh.dropped });
+addRelease("returned", { owed: whole, rate, more: whole });
+
+class InsuredCargo {
+  id = "c";
+  cents = 900;
+}
+
+const time = z.iso.datetime({ offset: true });
+const cargo = z.array(z.object({ id: z.string() })).default([]);
+const Voyage = z.object({ stops: keys, times: z.array(time).default([]), cargo });
+const Stop = z.object({ port: z.string(), at: time, then: z.enum(["", "misspell", "subclass"]).default("") });
+const ship = kh.actor("ship", Voyage);
+
+ship.on("stop", { body: Stop, reply: Voyage }, (t, m) => {
+  t.state.stops.push(m.port);
+  t.state.times.push(m.at);
+  if (m.then === "misspell") Object.assign(t.state, { stop: m.port });
+  if (m.then === "subclass") t.state.cargo.push(new InsuredCargo());
+  return t.state;
+});
+
+ship.index("last", { kind: "text" }, (state) => state.stops.sort().pop() ?? null);
+ship.index("stops", { kind: "integer" }, (state) => state.stops.length);
+
 const ERRORS = { refused: kh.Refusal, not_yet: kh.NotYet, failed: kh.TurnFailed, rejected: kh.DeclarationError };
 
 type Step = Record<string, any>;
@@ -98,7 +141,7 @@ async function take(w: kh.World, types: Record<string, kh.Actor<any>>, step: Ste
   if (verb === "advance" || verb === "outage") return w[verb](subject * 1000);
   if (verb === "deploy") {
     const tab = releases[subject as keyof typeof releases];
-    await w.deploy(jar, safe, doubling, tab);
+    await w.deploy(jar, safe, ship, doubling, tab);
     return (types.tab = tab);
   }
   const [name, key, message] = subject.split("/");
@@ -111,9 +154,9 @@ const cases = parse(readFileSync(new URL("../../../testdata/actor_cases.json", i
 
 for (const [name, steps] of Object.entries(cases as Record<string, Step[]>)) {
   test(name, async (t) => {
-    const w = await kh.World.start(jar, safe, doubling);
+    const w = await kh.World.start(jar, safe, ship, doubling);
     t.after(() => w.close());
-    const types = { jar, safe };
+    const types = { jar, safe, ship };
     for (const step of steps) {
       const [word, Class] = Object.entries(ERRORS).find(([word]) => word in step) ?? [];
       if (word && Class) {

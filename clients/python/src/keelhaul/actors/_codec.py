@@ -1,22 +1,25 @@
 """A declared type's JSON and its JSON Schema.
 
-The node stores what the schema describes, and sends every field. So this side must see to two things: that the schema
-describes all of a value, and that what is written would be read back as it is.
+The node stores what the schema describes, and sends every field. So this side must see to three things: that the
+schema describes all of a value, that what is written would be read back as it is, and that reading loses nothing.
 """
 
 from __future__ import annotations
 
-import dataclasses
 from collections import OrderedDict, defaultdict, deque
 from collections.abc import Iterator
-from datetime import datetime
+from contextlib import suppress
 from typing import Annotated, Any, Generic, TypeVar
 
-from pydantic import BaseModel, PydanticUserError, TypeAdapter, ValidationError, WithJsonSchema
+from pydantic import PydanticUserError, TypeAdapter, ValidationError, WithJsonSchema
 from pydantic.json_schema import GenerateJsonSchema, NoDefault
 from pydantic_core import PydanticSerializationError, core_schema, from_json, to_json
 
+from . import _nanoseconds
+from ._compare import Comparison
 from ._errors import DeclarationError
+from ._layout import Layout, schemas_in
+from ._losses import changes, check_numbers, has, has_any_json, loss
 from ._order import sort_defaults, sorter
 
 T = TypeVar("T")
@@ -42,10 +45,46 @@ class Codec(Generic[T]):
         sort_defaults(self.schema)
         self._sort = sorter(self.schema, self.schema.get("$defs", {}), sets=False)
         self._validate, self._serialize = adapter.validator.validate_json, adapter.serializer.to_json
+        self._layout = Layout(adapter.core_schema)
+        parts = [part for part, _ in schemas_in(adapter.core_schema)]
+        self._has_times = any(part["type"] in ("datetime", "time") for part in parts)
+        self._has_any_json = has_any_json(self.schema)
+        self._may_hide_fields = self._has_any_json or any("serialization" in part for part in parts)
+
+    def receive(self, text: bytes) -> T:
+        """Reads what somebody else has written, such as a client's body. Its types say what the program makes of it."""
+        if self._has_any_json:
+            check_numbers(text)
+        value = self.copy(text)
+        if self._may_hide_fields:
+            self._check_fields(value, text)
+        return value
 
     def load(self, text: bytes) -> T:
-        value: T = self._validate(text, by_alias=True, by_name=False)
+        """Reads what some release of this program has saved, unless a part of that would be lost."""
+        value = self.receive(text)
+        written = self._serialize(value, by_alias=True, warnings=False)
+        if written != text:
+            for change in changes(self._layout, value, from_json(text), from_json(written)):
+                raise change
         return value
+
+    def copy(self, text: bytes) -> T:
+        """Reads without a check, as is right for what has passed ``load`` or has come from ``dump``."""
+        value: T = self._validate(text, by_alias=True, by_name=False)
+        if self._has_times and _nanoseconds.MAY_HAVE.search(text):
+            value = _nanoseconds.read(self._layout, value, from_json(text))
+        return value
+
+    def _check_fields(self, value: T, text: bytes) -> None:
+        """Does the node's work for a model whose serializer hides its fields. That may write more than the fields."""
+        try:
+            self._validate(text, by_alias=True, by_name=False, extra="forbid")
+        except ValidationError as error:
+            given, written = from_json(text), from_json(self._serialize(value, by_alias=True, warnings=False))
+            for fault in error.errors():
+                if fault["type"] in _EXTRA and has(given, fault["loc"]) and not has(written, fault["loc"]):
+                    raise loss(fault["loc"], "it is not declared, and would be lost") from None
 
     def dump(self, value: T) -> tuple[bytes, T]:
         """Returns a value's JSON, and a copy that has been read from that.
@@ -56,33 +95,23 @@ class Codec(Generic[T]):
             text = self._serialize(value, by_alias=True, warnings="error")
             if self._sort:  # The next turn may start from the copy, and must see what the node would have sent.
                 text = to_json(self._sort(from_json(text)))
-            copy: T = self._validate(text, by_alias=True, by_name=False)
+            copy = self.copy(text)
         except PydanticSerializationError as error:
             raise Unsaveable(f"{self.what} holds something else than its types declare") from error
         except ValidationError as error:
             raise Unsaveable(f"{self.what} could not be read back: {explain(error)}") from error
-        if copy != value and not _same(copy, value):
-            raise Unsaveable(
-                f"{self.what} would not be read back as it is: look for an instance of a subclass, a NaN, "
-                "something that is not JSON in a field of type Any, or a validator that changes its value"
-            )
+        comparison = Comparison()
+        if not comparison.same(copy, value):
+            raise Unsaveable(f"{self.what} would not be read back as it is: {comparison.advice}")
+        if comparison.saw_finer_time:
+            finer = to_json(_nanoseconds.write(self._layout, value, from_json(text)))
+            with suppress(ValidationError):  # a validator may take only microseconds
+                return finer, self.copy(finer)
         return text, copy
 
 
-def _same(copy: Any, value: Any) -> bool:
-    """Is ``==``, except that a time in an hour that its zone repeats or skips is to Python equal to no other zone's."""
-    if isinstance(copy, datetime) and isinstance(value, datetime):
-        return copy == value or copy.isoformat() == value.isoformat()
-    if type(copy) is type(value):
-        if isinstance(copy, (list, tuple)):
-            return len(copy) == len(value) and all(map(_same, copy, value))
-        if isinstance(copy, dict):
-            return copy.keys() == value.keys() and all(_same(copy[key], value[key]) for key in copy)
-        if isinstance(copy, BaseModel):
-            return all(_same(getattr(copy, name), getattr(value, name)) for name in type(copy).model_fields)
-        if dataclasses.is_dataclass(copy):
-            return all(_same(getattr(copy, f.name), getattr(value, f.name)) for f in dataclasses.fields(copy))
-    return bool(copy == value)
+# What pydantic calls a field that a model, or a dataclass, does not declare.
+_EXTRA = ("extra_forbidden", "unexpected_keyword_argument")
 
 
 def explain(error: ValidationError) -> str:
@@ -108,14 +137,12 @@ class _WithDefaults(GenerateJsonSchema):
 
 def _problems(root: Any) -> Iterator[str]:
     """Finds what a JSON Schema would not show. The node judges all that it does show."""
-    definitions = {part["ref"]: part for part, _ in _parts(root, "") if "ref" in part}
-    for part, path in _parts(root, ""):
+    definitions = {part["ref"]: part for part, _ in schemas_in(root) if "ref" in part}
+    for part, path in schemas_in(root):
         kind, cls = part["type"], part.get("cls")
         factory = part.get("default_factory")
         if kind == "model" and getattr(cls, "__private_attributes__", None):
             yield f"{path} has private attributes, which would be lost after each turn"
-        elif kind == "dataclass" and cls is not None and cls.__eq__ is object.__eq__:
-            yield f"{path} is a dataclass with eq=False, so nothing could show that it is saved whole"
         elif kind in ("deque", "ordered-dict") or cls in (deque, OrderedDict, defaultdict):
             yield f"{path} has an order, a limit or a factory that JSON does not keep: use a list or a dict"
         elif part.get("computed_fields"):
@@ -140,25 +167,3 @@ def _is_text(schema: Any, definitions: dict[str, Any]) -> bool:
     if schema["type"] in ("enum", "literal"):
         return all(isinstance(getattr(key, "value", key), str) for key in schema.get("members") or schema["expected"])
     return schema["type"] in ("str", "any")
-
-
-# The keys under which one of pydantic's schemas has others.
-_INNER = (
-    "schema", "items_schema", "keys_schema", "values_schema", "choices", "definitions", "steps",
-    "lax_schema", "strict_schema", "json_schema", "python_schema",
-)  # fmt: skip
-
-
-def _parts(schema: Any, path: str) -> Iterator[tuple[dict[str, Any], str]]:
-    if isinstance(schema, (list, tuple)):
-        for part in schema:
-            yield from _parts(part, path)
-    elif isinstance(schema, dict) and isinstance(schema.get("type"), str):
-        if schema["type"] in ("model", "dataclass", "typed-dict") and schema.get("cls"):
-            path = schema["cls"].__name__
-        yield schema, path or "it"
-        for key in _INNER:
-            yield from _parts(schema.get(key), path)
-        fields = schema.get("fields", {}) if schema["type"] != "dataclass" else {}  # those are only names
-        for name, field in fields.items() if isinstance(fields, dict) else ((f["name"], f) for f in fields):
-            yield from _parts(field, f"{path}.{name}")

@@ -12,7 +12,7 @@ from typing import Any
 from pydantic import ValidationError
 from pydantic_core import from_json, to_json
 
-from ._actor import Actor, Handler, Index, spell
+from ._actor import Actor, Handler, spell
 from ._codec import Unsaveable, explain
 from ._errors import DeclarationError, NotSent, NotYet, Refusal, Refuse, TimedOut, Unanswered
 from ._messages import MICROSECOND, Answer, Message, Service
@@ -90,14 +90,15 @@ class Program:
             if left is None:
                 return PASSED_OVER, None
             text, version, state, indexed = left
+        occasion = from_json(told) if told else _NO_OCCASION
+        is_own = handler.result is not None or "due_us" in occasion  # a sequel's note, or a timer
         try:
-            message = handler.body.load(body)
+            message = handler.body.load(body) if is_own else handler.body.receive(body)
         except ValidationError as error:
             return _verdict(b"B", explain(error)), None
         if state is None:
-            state = _load(actor, text, version)
-            indexed = _indexed_before(actor, state) if actor._indexes and version != b"0" else b""
-        occasion = from_json(told) if told else _NO_OCCASION
+            present, state = _load(actor, text, version)
+            indexed = _indexed_before(actor, present) if actor._indexes and version != b"0" else b""
         t = Turn(state, actor.name, key, now, position, occasion, ask)
         answer = None if handler.result is None else _answer(handler, occasion)
         try:
@@ -125,27 +126,23 @@ class Program:
         if t._ends():
             return b".\t\t%b\t%b\t%b\t" % (reply, effects, indexed), None
         text, state = actor._state.dump(t.state)
-        after = _indexed(actor._indexes, state) if actor._indexes else b""
+        after = _indexed(actor, text) if actor._indexes else b""
         return b".\t%b\t%b\t%b\t%b\t%b" % (text, reply, effects, indexed, after), (text, _PRESENT, state, after)
 
     def _inspect(self, line: bytes) -> bytes:
         _, number, _, _, _, which, text, version, _ = line.split(b"\t")
         actor = self.actors[int(number)]
-        state = _load(actor, text, version)
+        present, state = _load(actor, text, version)
         if not which:
             return b".\t%b\t\t\t\t" % actor._state.dump(state)[0]
-        values = [
-            spell(index.value(state), index.kind) if which in (b"*", b"%d" % i) else None
-            for i, index in enumerate(actor._indexes)
-        ]
-        return b".\t\t\t\t\t%b" % to_json(values)
+        return b".\t\t\t\t\t%b" % _indexed(actor, present, which)
 
     def begin_call(self, request: bytes) -> tuple[Callable[[str, Any], Any], str, Any, Service[Any, Any]]:
         number, key, body = request.split(b"\t")
         service = self.services[int(number)]
         assert service._provider is not None  # the manifest has seen to that
         try:
-            return service._provider.attempt, key.decode(), service._request.load(body), service
+            return service._provider.attempt, key.decode(), service._request.receive(body), service
         except ValidationError as error:
             raise _BadRequest(explain(error)) from error
 
@@ -189,21 +186,27 @@ def _verdict(letter: bytes, text: str, **more: str) -> bytes:
     return b"%b\t%b" % (letter, to_json({name: part.encode(errors="replace").decode() for name, part in parts.items()}))
 
 
-def _load(actor: Actor[Any], text: bytes, version: bytes) -> Any:
+def _load(actor: Actor[Any], text: bytes, version: bytes) -> tuple[bytes, Any]:
+    """Returns a stored state in the present version, as JSON and as a value."""
     if actor._earlier and 0 < int(version) <= len(actor._earlier):
         codec, upgrade = actor._earlier[int(version) - 1]
-        return actor._state.dump(upgrade(codec.load(text)))[1]
-    return actor._state.load(text)
+        return actor._state.dump(upgrade(codec.load(text)))
+    return text, actor._state.load(text)
 
 
-def _indexed(indexes: list[Index], state: Any) -> bytes:
-    return to_json([spell(index.value(state), index.kind) for index in indexes])
+def _indexed(actor: Actor[Any], text: bytes, which: bytes = b"*") -> bytes:
+    """``which`` is an index's number, or * for all. Each has its own copy of the state, since sort() changes a list."""
+    values = [
+        spell(index.value(actor._state.copy(text)), index.kind) if which in (b"*", b"%d" % i) else None
+        for i, index in enumerate(actor._indexes)
+    ]
+    return to_json(values)
 
 
-def _indexed_before(actor: Actor[Any], state: Any) -> bytes:
+def _indexed_before(actor: Actor[Any], text: bytes) -> bytes:
     """Is empty for a state that an index cannot take, which may be older than it. So a turn can still mend that."""
     try:
-        return _indexed(actor._indexes, state)
+        return _indexed(actor, text)
     except Exception:
         return b""
 
@@ -216,7 +219,7 @@ def _answer(handler: Handler, occasion: dict[str, Any]) -> Answer[Any]:
         return Answer(None, Unanswered(**occasion["unanswered"]))
     if "timed_out" in occasion:
         return Answer(None, TimedOut("no answer came in time"))
-    return Answer(handler.result.load(occasion["reply"].encode()), None)
+    return Answer(handler.result.receive(occasion["reply"].encode()), None)
 
 
 def _describe(actor: Actor[Any]) -> dict[str, Any]:

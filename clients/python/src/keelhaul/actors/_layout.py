@@ -1,0 +1,76 @@
+"""Where the parts of a value lie in its JSON."""
+
+from __future__ import annotations
+
+from collections.abc import Iterator
+from typing import Any
+
+from pydantic import RootModel
+
+Step = str | int
+
+
+class Layout:
+    """Knows the fields of each model and dataclass within one type, and their names in JSON."""
+
+    def __init__(self, core_schema: Any) -> None:
+        self._names: dict[type, dict[str, str]] = {}
+        for part, _ in schemas_in(core_schema):
+            if part["type"] in ("model", "dataclass") and not part.get("root_model"):
+                inner = part["schema"]
+                while "fields" not in inner and "schema" in inner:  # a validator
+                    inner = inner["schema"]
+                self._names[part["cls"]] = {name: f.get("serialization_alias") or name for name, f in _fields(inner)}
+
+    def parts(self, value: Any, json: Any) -> Iterator[tuple[Step, Any, Any]]:
+        """Yields each part's name or index, the part, and its key in the JSON. That is None if it is all of the JSON.
+
+        It leaves out those that a serializer or a validator has moved, and the members of a set, which have no place.
+        """
+        if isinstance(value, RootModel):
+            yield "root", value.root, None
+        elif isinstance(json, list) and isinstance(value, (list, tuple)) and len(value) == len(json):
+            yield from ((i, part, i) for i, part in enumerate(value))
+        elif isinstance(json, dict) and isinstance(value, dict):
+            yield from ((key, part, key) for key, part in value.items() if key in json)
+        elif isinstance(json, dict):
+            names = self._names.get(type(value), {})
+            yield from ((name, getattr(value, name), key) for name, key in names.items() if key in json)
+
+
+def replace(whole: Any, step: Any, part: Any) -> Any:
+    """Returns a value that has just been read, with one part replaced. No validator runs, and it may be frozen."""
+    if isinstance(whole, tuple):
+        return (*whole[:step], part, *whole[step + 1 :])
+    if isinstance(whole, (list, dict)):
+        whole[step] = part
+    else:
+        object.__setattr__(whole, step, part)
+    return whole
+
+
+# The keys under which one of pydantic's schemas has others.
+_INNER = (
+    "schema", "items_schema", "keys_schema", "values_schema", "choices", "definitions", "steps",
+    "lax_schema", "strict_schema", "json_schema", "python_schema",
+)  # fmt: skip
+
+
+def schemas_in(schema: Any, path: str = "") -> Iterator[tuple[dict[str, Any], str]]:
+    """Yields one of pydantic's schemas and all within it, with their paths."""
+    if isinstance(schema, (list, tuple)):
+        for part in schema:
+            yield from schemas_in(part, path)
+    elif isinstance(schema, dict) and isinstance(schema.get("type"), str):
+        if schema["type"] in ("model", "dataclass", "typed-dict") and schema.get("cls"):
+            path = schema["cls"].__name__
+        yield schema, path or "it"
+        for key in _INNER:
+            yield from schemas_in(schema.get(key), path)
+        for name, field in _fields(schema):
+            yield from schemas_in(field, f"{path}.{name}")
+
+
+def _fields(schema: dict[str, Any]) -> list[tuple[str, Any]]:
+    fields = schema.get("fields", {}) if schema["type"] != "dataclass" else {}  # those are only names
+    return list(fields.items()) if isinstance(fields, dict) else [(f["name"], f) for f in fields]
