@@ -216,6 +216,7 @@ func (w *workerProgram) addHandler(k *workerType, t *app.Type, d worker.Handler)
 	h.identifier = h.message.codec.Identifier()
 	handler := &app.Handler{
 		Open: !d.Internal && h.result == nil, ForgetID: d.ForgetID, Message: h.message.typ, Identify: h.identify,
+		Declared: h.message.shape,
 		Run: func(in app.Input) (app.Output, error) { return w.run(d.Name, in) },
 	}
 	readsBodies(handler, h.message.place)

@@ -69,6 +69,8 @@ type Handler struct {
 	PassesOver func(path []string) bool
 	// IDFrom and KeyFrom, unless empty, are JSON Pointers to the id and the actor's key in a client's body.
 	IDFrom, KeyFrom string
+	// Declared is the *shape.Shape of a worker's message, whose Go type does not say what a body may have.
+	Declared any
 	// EarlierForms are the types that the message is converted from.
 	EarlierForms []reflect.Type
 	// Run takes one turn. A [*Refusal] consumes the message, a [*NotYet] puts it off and a [*BadMessage]

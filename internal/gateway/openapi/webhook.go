@@ -29,7 +29,9 @@ func (d *document) addSends(t *app.Type, name string, message, ack *jsonschema.S
 }
 
 func schemaOfBody(h *app.Handler) *jsonschema.Schema {
-	if h.IgnoresUnknown {
+	if declared, ok := h.Declared.(interface{ Describe() *jsonschema.Schema }); ok {
+		return declared.Describe()
+	} else if h.IgnoresUnknown {
 		return schemaOf(h.Message)
 	}
 	return schemaOfMessage(h.Message)

@@ -69,7 +69,7 @@ func newTable(l *Layout, d Dialect, header []string, separator rune) (*table, er
 	if len(l.Earlier) > 0 {
 		t.body.complete()
 	}
-	return t, t.checkForm()
+	return t, cmp.Or(t.checkForm(), t.checkDefaults(&t.body, ""))
 }
 
 // checkForm fails if a field that complete could not add is all that tells the rows from an earlier form.
@@ -262,12 +262,12 @@ func (t *table) source(i int, row []string) (string, error) {
 	return strings.ReplaceAll(name, "\r\n", "\n"), err
 }
 
-// appendObject leaves out the members that the row has nothing for, unless that could be taken for an earlier form.
+// appendObject leaves out the members that the row has nothing for, unless that could be taken for an earlier form, or for a default.
 func (t *table) appendObject(out []byte, object *member, row []string) (_ []byte, err error) {
 	out = append(out, '{')
 	for _, m := range object.members {
 		null := m.isEmpty(row) && slices.Contains(m.schema.Types, "null")
-		if !m.required && m.isEmpty(row) || null && len(t.Earlier) == 0 {
+		if !hasDefaults(object.schema) && (!m.required && m.isEmpty(row) || null && len(t.Earlier) == 0) {
 			continue
 		}
 		out, _ = jsontext.AppendQuote(out, m.name)
@@ -275,7 +275,7 @@ func (t *table) appendObject(out []byte, object *member, row []string) (_ []byte
 		case null:
 			out = append(out, "null"...)
 		case m.column >= 0:
-			if out, err = t.appendCell(out, m, row[m.column]); err != nil {
+			if out, err = t.appendDeclared(out, m, row[m.column]); err != nil {
 				err = fmt.Errorf("%s: %w", t.header[m.column], err)
 			}
 		case m.members != nil:

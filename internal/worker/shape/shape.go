@@ -48,6 +48,9 @@ type Shape struct {
 	elem   *Shape
 	fields []field
 	named  map[string]int
+	// format and members are what a text's schema says of it. Only the worker enforces them.
+	format  string
+	members []any
 	// unique says that a list is a set.
 	unique bool
 	// begins, unless nil, matches the texts that it takes. Lenient decoders read a string of digits as a time.
@@ -108,12 +111,20 @@ var scalars = map[string]*Shape{
 	`"boolean"`: {Type: reflect.TypeFor[bool](), kind: boolean},
 	`"integer"`: {Type: reflect.TypeFor[int64](), kind: integer},
 	`"number"`:  {Type: reflect.TypeFor[float64](), kind: number},
-	`"string"`:  {Type: reflect.TypeFor[string](), kind: text},
 }
 
-var formats = map[string]*Shape{
-	`"date"`:      {Type: reflect.TypeFor[string](), kind: text, begins: regexp.MustCompile(`^\d{4}-\d\d-\d\d$`)},
-	`"date-time"`: {Type: reflect.TypeFor[string](), kind: text, begins: regexp.MustCompile(`^\d{4}-\d\d-\d\d[Tt ]`)},
+var beginnings = map[string]*regexp.Regexp{
+	"date":      regexp.MustCompile(`^\d{4}-\d\d-\d\d$`),
+	"date-time": regexp.MustCompile(`^\d{4}-\d\d-\d\d[Tt ]`),
+}
+
+func textOf(k keywords) *Shape {
+	s := &Shape{Type: reflect.TypeFor[string](), kind: text}
+	// Either may be missing.
+	_ = json.Unmarshal(k.Others["format"], &s.format)
+	_ = json.Unmarshal(k.Others["enum"], &s.members)
+	s.begins = beginnings[s.format]
+	return s
 }
 
 // checkText returns nil for any text, unless the shape is a date's or a time's.
@@ -167,8 +178,8 @@ func (p *parser) parse(schema jsontext.Value, path string) (*Shape, error) {
 		return nil, fmt.Errorf("%s is an enum of several types: use only strings, or only integers", path)
 	case k.Type == nil:
 		return rawShape, nil
-	case string(k.Type) == `"string"` && formats[string(k.Others["format"])] != nil:
-		return formats[string(k.Others["format"])], nil
+	case string(k.Type) == `"string"`:
+		return textOf(k), nil
 	case scalars[string(k.Type)] != nil:
 		return scalars[string(k.Type)], nil
 	case isArray:

@@ -76,12 +76,13 @@ export function formOf(type: z.core.$ZodType, path: string, within: z.core.$ZodT
       return BIGINT;
     case "string":
       if (has("url")) return guarded(TEXT, (url) => faultOfUrl(type, url));
-      if (has("datetime")) return { ...TEXT, schema: { type: "string", format: "date-time" } };
-      return has("date") ? { ...TEXT, schema: { type: "string", format: "date" } } : TEXT;
+      if (has("datetime")) return textWith({ format: "date-time" });
+      if (has("uuid", "guid")) return textWith({ format: "uuid" });
+      return has("date") ? textWith({ format: "date" }) : TEXT;
     case "enum":
     case "literal": {
       const members = [...(type._zod.values ?? [])];
-      if (members.every((member) => typeof member === "string")) return TEXT;
+      if (members.every((member) => typeof member === "string")) return textWith({ enum: members });
       if (members.every((member) => typeof member === "boolean")) return BOOLEAN;
       if (members.every(Number.isSafeInteger)) return INTEGER;
       throw refuse("is an enum of several types: use only strings, or only integers");
@@ -222,6 +223,7 @@ function writeFloat(value: unknown): string {
 }
 
 const TEXT: Form = { schema: { type: "string" }, read: asItIs, write: quote };
+const textWith = (more: object): Form => ({ ...TEXT, schema: { ...TEXT.schema, ...more } });
 const FLOAT: Form = { schema: { type: "number" }, read: asItIs, write: writeFloat };
 const DROPPED: Form = { schema: { "x-dropped": true }, read: () => null, write: () => "null" };
 

@@ -130,6 +130,9 @@ class _WithDefaults(GenerateJsonSchema):
             raise PydanticUserError("it has a secret, which would be saved as asterisks: use a str", code=None)
         return generated
 
+    def decimal_schema(self, schema: core_schema.DecimalSchema) -> Any:
+        return {**super().decimal_schema(schema), "format": "decimal"}  # so that an import reads it as a number
+
     def get_default_value(self, schema: core_schema.WithDefaultSchema) -> Any:
         factory: Any = schema.get("default_factory")
         return factory() if isinstance(factory, type) else schema.get("default", NoDefault)

@@ -1,0 +1,19 @@
+# A model's serializer hid its fields from every check
+
+`model_serializer_turns_off_every_check`
+
+**Who found it.** An independent tester.
+
+**How it showed.** With a base model that leaves out nulls, a misspelt field got 200, a rollback dropped a new field, and a rename zeroed every debt.
+
+**The cause.** Such a model's schema is its serializer's return type, a dictionary of any JSON. So the node saw no fields, and pydantic ignored those that it did not know.
+
+**The fix.** Where a type has a serializer or any JSON, the library reads the text a second time with `extra="forbid"`. A field that the model neither takes nor writes again rejects the body, or fails the turn and stays stored. See [the decision](../../decisions/630-a-load-loses-nothing.md).
+
+**What failed on the way.** To refuse such models, or to declare them by their fields, would have made what they have stored unreadable.
+
+**What is left.** The gate still admits a rename in such a model. Its actors' turns then fail until a migration comes, and nothing is lost.
+
+**Test.** The shared case "a serializer hides no field from the checks", and `Loads` in `test_values.py`.
+
+**Cost.** Such types are validated twice.
