@@ -88,6 +88,7 @@ func Define[S any](name string, parts ...Part[S]) Definition {
 		}
 		if err = errors.Join(errs...); err == nil {
 			t.Places = append(k.state.places(), k.places...)
+			t.Form, t.DependsOnForm = k.state.form(), k.state.hasCargo
 		}
 		return t, err
 	}}

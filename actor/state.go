@@ -198,6 +198,15 @@ func (c *stateCodec[S]) view(stored app.State) ([]byte, error) {
 	return clientjson.Show(&state)
 }
 
+// form and hasCargo are [app.Type.Form] and [app.Type.DependsOnForm].
+func (c *stateCodec[S]) form() string {
+	return fmt.Sprintf("%08x", values.ShortID(c.present.codec.Schema()))
+}
+
+func (c *stateCodec[S]) hasCargo(stored app.State) bool {
+	return stored.Version == c.version() && c.present.codec.HasCargo(stored.Data)
+}
+
 // orDropFrom is [orDrop] for a state.
 func orDropFrom[S any](stored app.State) string {
 	if _, binary := any(new(S)).(frozen.Binary); binary && app.IsOld(stored.Data) {

@@ -179,6 +179,7 @@ func (k *workerType) addStates(t *app.Type, schemas []worker.Schema) error {
 	for i := range t.Places {
 		t.Places[i].Readings = k.states[i].readings
 	}
+	t.Form, t.DependsOnForm = k.present().shape.Form(), func(app.State) bool { return true }
 	if len(schemas) > 1 {
 		t.MigratesTo = k.version()
 	}

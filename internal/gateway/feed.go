@@ -92,17 +92,26 @@ func (f *feedRoute) serve(x *exchange) error {
 	return nil
 }
 
-// addStateVersions lets a reader learn of a Migrate though no actor takes a turn.
+// addStateVersions lets a reader learn of a Migrate, or of another form, though no actor takes a turn.
 func (f *feedRoute) addStateVersions(body *parts, types []string) {
-	versions := map[string]uint32{}
+	versions, forms := map[string]uint32{}, map[string]string{}
 	for _, name := range types {
-		if typ := f.Types[name]; typ != nil && typ.MigratesTo != 0 {
+		typ := f.Types[name]
+		if typ != nil && typ.MigratesTo != 0 {
 			versions[name] = typ.MigratesTo
 		}
+		if typ != nil {
+			forms[name] = typ.Form
+		}
 	}
-	if len(versions) > 0 {
-		text, _ := json.Marshal(versions, json.Deterministic(true)) // of names that the program has checked
-		body.last = append(append(body.last, `,"state_versions":`...), text...)
+	addMap(body, `,"state_versions":`, versions)
+	addMap(body, `,"state_forms":`, forms)
+}
+
+func addMap[V any](body *parts, member string, byType map[string]V) {
+	if len(byType) > 0 {
+		text, _ := json.Marshal(byType, json.Deterministic(true)) // of names that the program has checked
+		body.last = append(append(body.last, member...), text...)
 	}
 }
 

@@ -267,7 +267,12 @@ func (p *feedPage) withState(ctx context.Context, a ident.Actor) (api.FeedActor,
 	})
 	p.views[a.Type].note(len(state.Data), len(shown.Output.Reply))
 	shown, err = p.checkView(a, "state", shown, err)
-	return api.FeedActor{Type: a.Type, Key: a.Key, State: shown.Output.Reply, StatePosition: position, StateVersion: p.Types[a.Type].MigratesTo, Ended: state.Version == 0}, err
+	typ := p.Types[a.Type]
+	record := api.FeedActor{Type: a.Type, Key: a.Key, State: shown.Output.Reply, StatePosition: position, StateVersion: typ.MigratesTo, Ended: state.Version == 0}
+	if !record.Ended && typ.DependsOnForm != nil && typ.DependsOnForm(state) {
+		record.StateForm = typ.Form
+	}
+	return record, err
 }
 
 // The making of a page runs for feedSlice at a time, and for statesSlice once it shows states. A saturated node

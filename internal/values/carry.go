@@ -40,6 +40,16 @@ func (c *Codec) Carry() { c.carries = c.forms[0].kind == kindStruct && c.forms[0
 // Carries reports whether the codec reads a value in spite of a misfit. The codec may be nil.
 func (c *Codec) Carries(m Misfit) bool { return c != nil && c.carries && m.Marked }
 
+// HasCargo reports whether a stored value has a field set that the codec only carries. A damaged one has none.
+func (c *Codec) HasCargo(data []byte) bool {
+	r, v, err := c.readingOf(data)
+	if err != nil || r.carrier == nil {
+		return false
+	}
+	defer catch(&err)
+	return r.carrier.take(fieldsOf(v)).carrier != nil
+}
+
 // carrier rewrites the values of one writer that has marked fields which the reader lacks.
 type carrier struct {
 	writer  *node

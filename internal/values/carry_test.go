@@ -178,3 +178,22 @@ func TestOnlyAStatesOwnFieldsMayBeMarked(t *testing.T) {
 		t.Errorf("as a reply: %v", err)
 	}
 }
+
+func TestACodecSaysWhichValuesHaveFieldsThatItOnlyCarries(t *testing.T) {
+	type (
+		old   struct{ N int }
+		later struct {
+			N     int
+			Notes string `store:",carry"`
+		}
+	)
+	earlier, writer := carrying(t, reflect.TypeFor[old]()), carrying(t, reflect.TypeFor[later]())
+	for _, value := range []later{{N: 1}, {Notes: "fragile"}} {
+		data, err1 := writer.Encode(nil, &value)
+		again, err2 := turnOf(earlier, reflect.TypeFor[old](), data, func(reflect.Value) {})
+		want := value.Notes != ""
+		if errors.Join(err1, err2) != nil || earlier.HasCargo(data) != want || earlier.HasCargo(again) != want || writer.HasCargo(again) {
+			t.Errorf("%+v: %v, %v", value, err1, err2)
+		}
+	}
+}

@@ -77,6 +77,18 @@ func TestSchemaCheckSaysWhatWouldStopARollback(t *testing.T) {
 		t.Errorf("of an unmarked field it says %v", stops)
 	}
 
+	// The bad build has been rolled back, and the mended one has its field.
+	mended, rolledBack := releaseOf(unmarkedTypes), record.With(releaseOf(unmarkedTypes))
+	for running, want := range map[*[]actor.Definition]int{&types: 1, &unmarkedTypes: 0} {
+		rolledBack.Running = nil
+		for _, e := range releaseOf(*running) {
+			rolledBack.Running = append(rolledBack.Running, e.Name())
+		}
+		if stops := rolledBack.Rollback(mended); len(stops) != want {
+			t.Errorf("after a rollback it says %v, and should name %d fields", stops, want)
+		}
+	}
+
 	record = record.With(releaseOf(markedTypes))
 	if verdict := record.Judge(releaseOf(types)); len(verdict.Warnings)+len(verdict.Refusals) > 0 || record.Suspects(releaseOf(types)) {
 		t.Errorf("the rollback gets %+v", verdict)

@@ -24,17 +24,22 @@ type stateVersions struct {
 	newest versions
 	latest versions // the highest that it has been shown since it was started
 	now    versions // of the node that has given the last page
+	forms  stateForms
 }
 
 // splitCursor undoes [stateVersions.behind].
 func splitCursor(saved string) (cursor string, _ *stateVersions) {
-	v := &stateVersions{newest: versions{}, latest: versions{}}
+	v := &stateVersions{newest: versions{}, latest: versions{}, forms: stateForms{written: map[string]string{}}}
 	if saved == "" {
 		return "", v
 	}
 	fields := strings.Split(saved, " ")
 	v.oldest = versions{}
 	for _, field := range fields[1:] {
+		if name, form, is := strings.Cut(field, formMark); is {
+			v.forms.written[name] = form
+			continue
+		}
 		name, span, _ := strings.Cut(field, "=")
 		first, last, _ := strings.Cut(span, "-")
 		oldest, _ := strconv.ParseUint(first, 10, 32) // or else 0, which counts as the oldest
@@ -52,7 +57,7 @@ func (v *stateVersions) behind(cursor string) string {
 			cursor += fmt.Sprintf(" %s=%d", name, oldest)
 		}
 	}
-	return cursor
+	return cursor + v.forms.String()
 }
 
 // note takes a page that is about to be written. During a deploy its hosts may show other versions than the node that has answered.
@@ -63,6 +68,7 @@ func (v *stateVersions) note(page client.FeedPage) {
 		maps.Copy(v.newest, page.StateVersions)
 	}
 	v.now = page.StateVersions
+	v.forms.note(page)
 	for name, version := range page.StateVersions {
 		v.latest[name] = max(v.latest[name], version)
 	}
@@ -77,18 +83,19 @@ func (v *stateVersions) note(page client.FeedPage) {
 	}
 }
 
+const refillAdvice = "once the deploy is over, stop the sink and run: keelhaul-connect refill FILE"
+
 // trouble does not stop the sink, whose turns and erasures are as true as before.
 func (v *stateVersions) trouble(sink string) error {
-	const advice = "once the deploy is over, stop the sink and run: keelhaul-connect refill FILE"
 	for _, name := range slices.Sorted(maps.Keys(v.newest)) {
 		if had, has := v.newest.of(name), v.now.of(name); had > has {
-			return fmt.Errorf("a node has the state of %s at version %d, as when a Migrate is taken back, and the sink may hold states of version %d; %s %s", name, has, had, advice, sink)
+			return fmt.Errorf("a node has the state of %s at version %d, as when a Migrate is taken back, and the sink may hold states of version %d; %s %s", name, has, had, refillAdvice, sink)
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(v.latest)) {
 		if had, has := v.oldest.of(name), v.latest.of(name); had < has {
-			return fmt.Errorf("a Migrate has brought the state of %s to version %d, and the sink may hold states of version %d; %s %s", name, has, had, advice, sink)
+			return fmt.Errorf("a Migrate has brought the state of %s to version %d, and the sink may hold states of version %d; %s %s", name, has, had, refillAdvice, sink)
 		}
 	}
-	return nil
+	return v.forms.trouble(sink)
 }

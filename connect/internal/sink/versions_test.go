@@ -38,3 +38,27 @@ func TestOldFormIsRememberedWhicheverNodeHasShownIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAStateThatAnotherBuildShowsOtherwiseAsksForARefill(t *testing.T) {
+	for name, c := range map[string]struct {
+		saved, node, host, saves string
+		troubled                 bool
+	}{
+		"a deploy that changes no state":  {"c", "b", "", "c", false},
+		"a copy":                          {"", "a", "a", "c card~a", false},
+		"a copy from an old host":         {"", "b", "a", "c card~a", true},
+		"a deploy, and no such turn":      {"c card~a", "b", "", "c card~a", true},
+		"a deploy, and a turn":            {"c card~a", "b", "b", "c card~mixed", true},
+		"its rollback":                    {"c card~mixed", "a", "a", "c card~mixed", true},
+		"a node that knows nothing of it": {"c card~a", "", "", "c card~a", false},
+	} {
+		_, v := splitCursor(c.saved)
+		v.note(client.FeedPage{
+			StateForms: map[string]string{"card": c.node},
+			Turns:      []api.FeedTurn{{FeedActor: api.FeedActor{Type: "card", StateForm: c.host}}},
+		})
+		if v.behind("c") != c.saves || (v.trouble("s") != nil) != c.troubled {
+			t.Errorf("%s: it saves %q, and says %v", name, v.behind("c"), v.trouble("s"))
+		}
+	}
+}

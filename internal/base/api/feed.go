@@ -45,6 +45,8 @@ type FeedPage struct {
 	CaughtUp bool `json:"caught_up"`
 	// StateVersions has, by type, the version of the state in the program of the node that answers. It leaves out those of 1.
 	StateVersions map[string]uint32 `json:"state_versions,omitempty"`
+	// StateForms has, by type, that program's [FeedActor.StateForm].
+	StateForms map[string]string `json:"state_forms,omitempty"`
 	// Outlines is for the Go client's typed reads: see [HeaderOutline].
 	Outlines json.RawMessage `json:"outlines,omitempty"`
 }
@@ -58,6 +60,9 @@ type FeedActor struct {
 	StatePosition ident.Position `json:"state_position,omitempty"`
 	// StateVersion is the version whose form State has, if a Migrate has raised that above 1.
 	StateVersion uint32 `json:"state_version,omitempty"`
+	// StateForm is set if a program with another form may show another State with no turn. It is so for a worker's type,
+	// whose new fields have defaults, and for a state with fields that its host only carries.
+	StateForm string `json:"state_form,omitempty"`
 	// Ended says that the actor stores no state as of then, so State is the zero state.
 	Ended bool `json:"ended,omitempty"`
 }

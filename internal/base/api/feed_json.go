@@ -66,6 +66,7 @@ func (w *recordWriter) actor(a *FeedActor) {
 	if a.StateVersion != 0 {
 		w.number(`,"state_version":`, uint64(a.StateVersion))
 	}
+	w.optional(`,"state_form":`, a.StateForm)
 	w.flag(`,"ended":true`, a.Ended)
 }
 

@@ -36,6 +36,10 @@ type Type struct {
 	View func(State) ([]byte, error)
 	// MigratesTo is the version of the state that View shows, or 0 if the type has no Migrate.
 	MigratesTo uint32
+	// Form names what View shows beyond a version: the state's fields, or in a worker those that have defaults.
+	// DependsOnForm reports whether a program with another may show a state otherwise. It runs no code of the application's.
+	Form          string
+	DependsOnForm func(State) bool
 	// ViewItem is View for a value of one of the Collections.
 	ViewItem func(collection string, value []byte) ([]byte, error)
 	// State is the state's Go type. It serves [Names] and the API's schemas.

@@ -106,7 +106,7 @@ func (f schemaFile) read() (gate.Record, error) {
 	if err != nil {
 		return record, fmt.Errorf("%s: %w", f, err)
 	}
-	record.Swept = true // only a cluster can say otherwise
+	record.Swept, record.Running = true, nil // only a cluster can say otherwise
 	return record, nil
 }
 

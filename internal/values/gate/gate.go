@@ -184,7 +184,13 @@ func (g *Gate) register(ctx context.Context, p *parsedRecord, swept bool) (refus
 
 // Record returns the cluster's record, as the directory's leader has it. Its errors are [*api.Error].
 func (g *Gate) Record(ctx context.Context) (Record, error) {
-	return g.change(ctx, nil)
+	r, err := g.change(ctx, nil)
+	for _, e := range g.release {
+		if !e.ReadOnly {
+			r.Running = append(r.Running, e.Name())
+		}
+	}
+	return r, err
 }
 
 // Forget retires a schema by its [Entry.Name], unless the census finds a value that has it. That may be nil. Its errors are [*api.Error].

@@ -42,6 +42,8 @@ type Record struct {
 	Schemas []Entry `json:"schemas"` // by place, and then oldest first
 	// Clients is in the same order. A cluster has none before [ClientsVersion].
 	Clients []ClientForm `json:"clients,omitempty"`
+	// Running has the [Entry.Name] of each schema that the node writes from which the record has come. No cluster keeps it.
+	Running []string `json:"running,omitempty"`
 }
 
 // Entry is one schema of one place.
@@ -100,7 +102,7 @@ func Parse(text string) (r Record, _ error) {
 
 // String is the record as a cluster keeps it.
 func (r Record) String() string {
-	r.Format = recordFormat
+	r.Format, r.Running = recordFormat, nil
 	text, _ := json.Marshal(r) // plain structs
 	return string(text)
 }

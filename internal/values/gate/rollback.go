@@ -16,34 +16,38 @@ func (r Release) obstacles(written Entry) (*Entry, []values.Misfit) {
 	return own, slices.DeleteFunc(misfits, own.codec.Carries)
 }
 
-// Rollback lists what would stop a return from a release to the one before: for each place at which its
-// schema is new, what the latest recorded one could not read. The problems name that one.
+// Rollback lists what would stop a return from a release to the one that is running. The order of the record does not
+// say which that is, since a rollback records nothing. So without [Record.Running] it may be any, and each new schema
+// is compared with all. A problem names the latest schema that has it.
 func (r Record) Rollback(release Release) (problems []Problem) {
-	for _, own := range r.Lacks(release) {
-		if own.ReadOnly {
-			continue
-		}
-		before, found := r.lastWritten(own.Place)
-		if !found {
-			continue
-		}
-		for _, detail := range rollbackDetails(own, before) {
-			problems = append(problems, Problem{Schema: before.Name(), Build: before.Build, Detail: detail})
+	compared := []Entry(release)
+	if r.Running == nil {
+		compared = r.Lacks(release)
+	}
+	for _, own := range compared {
+		var said []string
+		for _, before := range slices.Backward(r.Schemas) {
+			if !release.takesOver(own, before) || r.Running != nil && !slices.Contains(r.Running, before.Name()) {
+				continue
+			}
+			for _, detail := range rollbackDetails(own, before) {
+				if !slices.Contains(said, detail) {
+					said = append(said, detail)
+					problems = append(problems, Problem{Schema: before.Name(), Build: before.Build, Detail: detail})
+				}
+			}
 		}
 	}
 	return problems
 }
 
-// lastWritten finds the latest schema of a place. For a version of a state that is new, it finds that of an earlier one.
-func (r Record) lastWritten(p Place) (last Entry, found bool) {
-	actorType, isState := p.stateOf()
-	for _, e := range r.Schemas {
-		of, ok := e.Place.stateOf()
-		if !e.ReadOnly && (e.Place == p || isState && ok && of == actorType && last.Place != p) {
-			last, found = e, true
-		}
+// takesOver reports whether the release rewrites a recorded schema's values in one of its own.
+func (r Release) takesOver(own, before Entry) bool {
+	reader, reads := r.At(before.Place)
+	if reads && reader.ReadOnly {
+		reader, _ = r.state(before.Place)
 	}
-	return last, found
+	return reads && !before.ReadOnly && reader.equals(own)
 }
 
 func rollbackDetails(own, before Entry) (details []string) {

@@ -87,6 +87,27 @@ func brief(text string) string {
 	return fmt.Sprintf("%.32s... (%x)", text, sum[:8])
 }
 
+// Form is a digest of which fields have a default other than zero. When a type gains one, all its values show more.
+func (s *Shape) Form() string {
+	paths := s.appendDefaulted(nil, "")
+	slices.Sort(paths)
+	sum := sha256.Sum256([]byte(strings.Join(paths, "\n")))
+	return fmt.Sprintf("%x", sum[:4])
+}
+
+func (s *Shape) appendDefaulted(paths []string, path string) []string {
+	if s.elem != nil {
+		return s.elem.appendDefaulted(paths, path)
+	}
+	for _, f := range s.fields {
+		if f.boxed {
+			paths = append(paths, path+f.quoted)
+		}
+		paths = f.appendDefaulted(paths, path+f.quoted)
+	}
+	return paths
+}
+
 // TakesZeroForDefault names a field whose zero a Go type leaves out of its JSON, and whose default here is another.
 // It returns "" if there is none.
 func (s *Shape) TakesZeroForDefault(sent *values.Outline) string {

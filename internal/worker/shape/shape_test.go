@@ -162,6 +162,15 @@ func TestAZeroThatGoLeavesOutIsNoDefault(t *testing.T) {
 	}
 }
 
+func TestOnlyANewDefaultThatIsNotZeroChangesTheForm(t *testing.T) {
+	form := func(field string) string { return must.Get(Parse([]byte(withField(field)), "")).Form() }
+	zero, five, six := `{"type":"integer","default":0}`, `{"type":"integer","default":5}`, `{"type":"integer","default":6}`
+	within := func(field string) string { return `{"type":"array","default":[],"items":` + withField(field) + `}` }
+	if form(zero) == form(five) || form(five) != form(six) || form(within(zero)) != form(zero) || form(within(five)) == form(zero) {
+		t.Error("it does not")
+	}
+}
+
 // FuzzDecode wants whatever is accepted to be stored and written again without change, and on one line.
 func FuzzDecode(f *testing.F) {
 	for body := range bodies {
