@@ -3,17 +3,18 @@
 from __future__ import annotations
 
 import dataclasses
-from datetime import datetime
+from datetime import date, datetime
 from decimal import Decimal
 from functools import cache, cached_property
 from typing import Any
+from uuid import UUID
 
 from pydantic import BaseModel
 
 from ._nanoseconds import Finer
 
-# The types whose ``==`` is proof.
-_PLAIN = frozenset((type(None), bool, int, float, str, Decimal))
+# The types whose ``==`` is proof, and which are too common to be compared one by one.
+_PLAIN = frozenset((type(None), bool, int, float, str, Decimal, datetime, date, UUID))
 
 
 class Comparison:
@@ -28,8 +29,8 @@ class Comparison:
 
     def same(self, copy: Any, value: Any) -> bool:
         kind: type = type(value)
-        if kind in _PLAIN and type(copy) in _PLAIN:
-            return bool(copy == value)
+        if kind in _PLAIN and type(copy) in _PLAIN and copy == value:
+            return True
         if _fields(kind) is not None or _fields(copy.__class__) is not None:
             return self._same_fields(copy, value)
         if isinstance(value, (list, tuple)):
@@ -50,8 +51,8 @@ class Comparison:
         return bool(copy == value)
 
     def _same_parts(self, copies: Any, values: Any) -> bool:
-        if _PLAIN.issuperset(map(type, values)) and _PLAIN.issuperset(map(type, copies)):
-            return bool(copies == values)
+        if _PLAIN.issuperset(map(type, values)) and _PLAIN.issuperset(map(type, copies)) and copies == values:
+            return True
         return all(map(self.same, copies, values))
 
     def _same_fields(self, copy: Any, value: Any) -> bool:
