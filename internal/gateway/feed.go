@@ -82,7 +82,7 @@ func (f *feedRoute) serve(x *exchange) error {
 		return api.Errorf(api.CodeForbidden, "the key prefixes of token %q have changed while this request waited", x.grant.Name)
 	}
 	body := parts{last: strconv.AppendBool([]byte(`{"cursor":"`+page.Cursor+`","caught_up":`), page.CaughtUp)}
-	f.addStateVersions(&body, q.Types)
+	f.addStateVersions(&body, q.Types, q.States())
 	if len(page.Actors) > 0 {
 		f.actors.Add(body.addRecords("actors", page.Actors))
 	}
@@ -93,14 +93,14 @@ func (f *feedRoute) serve(x *exchange) error {
 }
 
 // addStateVersions lets a reader learn of a Migrate, or of another form, though no actor takes a turn.
-func (f *feedRoute) addStateVersions(body *parts, types []string) {
+func (f *feedRoute) addStateVersions(body *parts, types []string, states bool) {
 	versions, forms := map[string]uint32{}, map[string]string{}
 	for _, name := range types {
 		typ := f.Types[name]
 		if typ != nil && typ.MigratesTo != 0 {
 			versions[name] = typ.MigratesTo
 		}
-		if typ != nil {
+		if typ != nil && states {
 			forms[name] = typ.Form
 		}
 	}

@@ -28,6 +28,18 @@ func markOf(name string) field {
 
 func (n *node) marks(name string) bool { return n.find(carryMark+name) >= 0 }
 
+// Marked lists the fields of a schema that another release may carry, or that its writer has carried.
+func Marked(stored []byte) (names []string) {
+	if s, err := parseSchema(stored); err == nil {
+		for _, f := range s.forms[0].fields {
+			if s.forms[0].marks(f.name) {
+				names = append(names, f.name)
+			}
+		}
+	}
+	return names
+}
+
 // liesWithinItself is true of a recursive type. Its inner values have the marked fields too, and no place to carry them.
 func (n *node) liesWithinItself() bool {
 	return slices.ContainsFunc(n.all(), func(within *node) bool { return slices.Contains(within.children(), n) })

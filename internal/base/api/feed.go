@@ -45,7 +45,7 @@ type FeedPage struct {
 	CaughtUp bool `json:"caught_up"`
 	// StateVersions has, by type, the version of the state in the program of the node that answers. It leaves out those of 1.
 	StateVersions map[string]uint32 `json:"state_versions,omitempty"`
-	// StateForms has, by type, that program's [FeedActor.StateForm].
+	// StateForms has, by type, that program's [FeedActor.StateForm], if states were asked for.
 	StateForms map[string]string `json:"state_forms,omitempty"`
 	// Outlines is for the Go client's typed reads: see [HeaderOutline].
 	Outlines json.RawMessage `json:"outlines,omitempty"`

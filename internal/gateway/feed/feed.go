@@ -137,3 +137,6 @@ func (f *Feed) Read(ctx context.Context, q Query, stopWaiting <-chan struct{}) (
 	r.page.Cursor = r.cursor.String()
 	return r.page, nil
 }
+
+// States reports whether the reader has asked for states.
+func (q Query) States() bool { return q.states }

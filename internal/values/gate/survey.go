@@ -151,14 +151,23 @@ func (e Entry) read(value []byte) (err error) {
 	return e.judge(value)
 }
 
-// stillStored fails if a census finds a value of the schema with that [Entry.Name].
+// stillStored fails if a census finds a value of the schema with that [Entry.Name], or one that carries a field of it.
 func (r Record) stillStored(ctx context.Context, name string, census Census) error {
 	i := slices.IndexFunc(r.Schemas, func(e Entry) bool { return e.Name() == name })
 	if i < 0 {
 		return nil
 	}
 	id := values.ID(r.Schemas[i].Schema)
-	found, err := census.count(ctx, func(schema []byte) bool { return values.ID(schema) == id })
+	// A release that carries a field writes a schema that no record has. Only this one may be left to speak for that field.
+	onlyHere := slices.DeleteFunc(values.Marked(r.Schemas[i].Schema), func(field string) bool {
+		return slices.ContainsFunc(r.at(r.Schemas[i].Place), func(e Entry) bool {
+			return !e.ReadOnly && e.Name() != name && slices.Contains(values.Marked(e.Schema), field)
+		})
+	})
+	found, err := census.count(ctx, func(schema []byte) bool {
+		return values.ID(schema) == id ||
+			slices.ContainsFunc(values.Marked(schema), func(field string) bool { return slices.Contains(onlyHere, field) })
+	})
 	if err != nil {
 		return err
 	}

@@ -103,3 +103,36 @@ func TestNodeSurveysWithoutRunningTheProgram(t *testing.T) {
 		t.Errorf("with %d calls of the program's methods it finds %+v", stagesCalls, s)
 	}
 }
+
+func TestASchemaIsNotForgottenWhileItsFieldIsCarried(t *testing.T) {
+	type (
+		first  struct{ Cents, Tax int }
+		second struct {
+			Cents, Tax int
+			Notes      string `store:",carry"`
+		}
+		third struct {
+			Cents, Tax, More int
+			Notes            string `store:",carry"`
+		}
+		joint struct { // as an earlier release that carries the field writes it
+			Cents int
+			Notes string `store:",carry"`
+		}
+	)
+	codec, ref := must.Get(values.ForState(reflect.TypeFor[joint]())), api.Hex("0123456789abcdef")
+	census := func(_ context.Context, refs [][]byte) (api.Values, error) {
+		found := api.Values{Schemas: []api.StoredSchema{{Ref: ref, Schema: codec.Schema()}}, Exact: true}
+		if slices.Equal(refs[0], ref) {
+			found.Counts = []api.ValueCount{{Holder: "t", Place: "state/1", Ref: ref, Count: 1, Samples: []api.Sample{{Actor: "t/a"}}}}
+		}
+		return found, nil
+	}
+	running, withdrawn, later := releaseOf(actor.Define[first]("t")), releaseOf(actor.Define[second]("t")), releaseOf(actor.Define[third]("t"))
+	for record, refused := range map[*gate.Record]bool{new(history(running, withdrawn)): true, new(history(running, withdrawn, later)): false} {
+		g, _ := (&register{record: record.String()}).start(t, *record, running)
+		if _, err := g.Forget(t.Context(), withdrawn[0].Name(), census); api.HasCode(err, api.CodeConflict) != refused {
+			t.Errorf("with %d schemas recorded, it gives %v", len(record.Schemas), err)
+		}
+	}
+}
