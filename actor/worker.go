@@ -218,7 +218,7 @@ func (w *workerProgram) addHandler(k *workerType, t *app.Type, d worker.Handler)
 	handler := &app.Handler{
 		Open: !d.Internal && h.result == nil, ForgetID: d.ForgetID, Message: h.message.typ, Identify: h.identify,
 		Declared: h.message.shape,
-		Run: func(in app.Input) (app.Output, error) { return w.run(d.Name, in) },
+		Run:      func(in app.Input) (app.Output, error) { return w.run(d.Name, in) },
 	}
 	readsBodies(handler, h.message.place)
 	handler.Unmarshals = false // raw JSON's own method is no code of the application's
