@@ -36,6 +36,10 @@ type Type struct {
 	View func(State) ([]byte, error)
 	// MigratesTo is the version of the state that View shows, or 0 if the type has no Migrate.
 	MigratesTo uint32
+	// Form names what View shows beyond a version: the state's fields, or in a worker those that have defaults.
+	// DependsOnForm reports whether a program with another may show a state otherwise. It runs no code of the application's.
+	Form          string
+	DependsOnForm func(State) bool
 	// ViewItem is View for a value of one of the Collections.
 	ViewItem func(collection string, value []byte) ([]byte, error)
 	// State is the state's Go type. It serves [Names] and the API's schemas.
@@ -69,6 +73,8 @@ type Handler struct {
 	PassesOver func(path []string) bool
 	// IDFrom and KeyFrom, unless empty, are JSON Pointers to the id and the actor's key in a client's body.
 	IDFrom, KeyFrom string
+	// Declared is the *shape.Shape of a worker's message, whose Go type does not say what a body may have.
+	Declared any
 	// EarlierForms are the types that the message is converted from.
 	EarlierForms []reflect.Type
 	// Run takes one turn. A [*Refusal] consumes the message, a [*NotYet] puts it off and a [*BadMessage]
