@@ -176,6 +176,10 @@ func (k *workerType) addStates(t *app.Type, schemas []worker.Schema) error {
 	}
 	codec.earlier, codec.present = codec.earlier[:len(schemas)-1], k.present().version
 	t.State, t.Places = codec.present.typ, codec.places()
+	for i := range t.Places {
+		t.Places[i].Readings = k.states[i].readings
+	}
+	t.Form, t.DependsOnForm = k.present().shape.Form(), func(app.State) bool { return true }
 	if len(schemas) > 1 {
 		t.MigratesTo = k.version()
 	}
@@ -213,7 +217,8 @@ func (w *workerProgram) addHandler(k *workerType, t *app.Type, d worker.Handler)
 	h.identifier = h.message.codec.Identifier()
 	handler := &app.Handler{
 		Open: !d.Internal && h.result == nil, ForgetID: d.ForgetID, Message: h.message.typ, Identify: h.identify,
-		Run: func(in app.Input) (app.Output, error) { return w.run(d.Name, in) },
+		Declared: h.message.shape,
+		Run:      func(in app.Input) (app.Output, error) { return w.run(d.Name, in) },
 	}
 	readsBodies(handler, h.message.place)
 	handler.Unmarshals = false // raw JSON's own method is no code of the application's
@@ -273,6 +278,11 @@ func (w *workerProgram) replaceStub(stub *app.Type) error {
 			return fmt.Errorf("the Go stub of %q: %w", name, err)
 		}
 		receiver := w.types[stub.Name].handlers[name].message
+		outline, _ := values.OutlineOf(sent.codec.Schema()) // checkSender has read it
+		if field := receiver.shape.TakesZeroForDefault(outline); field != "" {
+			return fmt.Errorf("the Go stub of %q leaves out a zero of %q, for which its receiver would take a default: "+
+				"drop omitempty or omitzero, or to mean the default, make the field a pointer", name, field)
+		}
 		sent.receiver = func(json []byte) ([]byte, error) { return receiver.store(json, shape.Go) }
 	}
 	return nil
