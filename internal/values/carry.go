@@ -28,6 +28,18 @@ func markOf(name string) field {
 
 func (n *node) marks(name string) bool { return n.find(carryMark+name) >= 0 }
 
+// Marked lists the fields of a schema that another release may carry, or that its writer has carried.
+func Marked(stored []byte) (names []string) {
+	if s, err := parseSchema(stored); err == nil {
+		for _, f := range s.forms[0].fields {
+			if s.forms[0].marks(f.name) {
+				names = append(names, f.name)
+			}
+		}
+	}
+	return names
+}
+
 // liesWithinItself is true of a recursive type. Its inner values have the marked fields too, and no place to carry them.
 func (n *node) liesWithinItself() bool {
 	return slices.ContainsFunc(n.all(), func(within *node) bool { return slices.Contains(within.children(), n) })
@@ -39,6 +51,16 @@ func (c *Codec) Carry() { c.carries = c.forms[0].kind == kindStruct && c.forms[0
 
 // Carries reports whether the codec reads a value in spite of a misfit. The codec may be nil.
 func (c *Codec) Carries(m Misfit) bool { return c != nil && c.carries && m.Marked }
+
+// HasCargo reports whether a stored value has a field set that the codec only carries. A damaged one has none.
+func (c *Codec) HasCargo(data []byte) bool {
+	r, v, err := c.readingOf(data)
+	if err != nil || r.carrier == nil {
+		return false
+	}
+	defer catch(&err)
+	return r.carrier.take(fieldsOf(v)).carrier != nil
+}
 
 // carrier rewrites the values of one writer that has marked fields which the reader lacks.
 type carrier struct {

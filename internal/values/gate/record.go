@@ -42,6 +42,8 @@ type Record struct {
 	Schemas []Entry `json:"schemas"` // by place, and then oldest first
 	// Clients is in the same order. A cluster has none before [ClientsVersion].
 	Clients []ClientForm `json:"clients,omitempty"`
+	// Running has the [Entry.Name] of each schema that the node writes from which the record has come. No cluster keeps it.
+	Running []string `json:"running,omitempty"`
 }
 
 // Entry is one schema of one place.
@@ -60,10 +62,13 @@ type Entry struct {
 	Meaning Meaning `json:"meaning,omitempty"`
 	// Unmarked is [values.Codec.Unmarked] of the first release that ran at that version. It is empty for a schema that came later.
 	Unmarked []string `json:"unmarked,omitzero"`
+	// Readings is how workers have read its values: see readings.go.
+	Readings map[string]string `json:"readings,omitempty"`
 
 	// These are as in app.Place, and only in a [Release].
 	codec       *values.Codec
 	judge, fits func(value []byte) error
+	readings    func(schema []byte) map[string]string
 	// clients has the forms of a message that clients may send, and of its reply.
 	clients []ClientForm
 }
@@ -97,7 +102,7 @@ func Parse(text string) (r Record, _ error) {
 
 // String is the record as a cluster keeps it.
 func (r Record) String() string {
-	r.Format = recordFormat
+	r.Format, r.Running = recordFormat, nil
 	text, _ := json.Marshal(r) // plain structs
 	return string(text)
 }
