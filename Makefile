@@ -98,7 +98,7 @@ audit: build ## Check the documents' promises from the outside; needs root, nft,
 promises: ## Check test/record/PROMISES.md on real nodes under faults; needs root, nft, strace and Python, and most of an hour
 	@JOBS=$(JOBS) test/record/all.sh $(RUNS)
 
-SEEDS ?= 1-200 1000001-1000020 2000001-2000008 3000001-3000008 4000001-4000020 7000001-7000012 8000001-8000008 9000001-9000008 9000011 9000079 10000001-10000008 12000001-12000006 failed
+SEEDS ?= 1-200 1000001-1000020 2000001-2000008 3000001-3000008 4000001-4000020 7000001-7000012 8000001-8000008 9000001-9000008 9000011 9000079 10000001-10000008 12000001-12000006 13000001-13000008 failed
 sim: ## Simulate whole clusters under faults: make sim SEEDS=1-10000, or SEEDS=417 to replay one
 	go run ./test/sim/sweep $(if $(JOBS),-jobs $(JOBS)) $(SEEDS)
 

@@ -84,6 +84,8 @@ type Config struct {
 	BusyRate int
 	// And Eager, which does the like for the host: see host.Config.
 	Eager bool
+	// And Workspace, in place of that share of the memory, with which small turns wait for room.
+	Workspace int64
 	// And Observer, by which it checks Raft's invariants.
 	Observer replication.Observer
 	// And SegmentBytes, with which it recycles the write-ahead log: see [disk.WithSegments].

@@ -164,7 +164,7 @@ func begin(cfg Config) (*life, error) {
 		}),
 		Queue:        l.queue,
 		Memory:       waiting,
-		Workspace:    memory.share(workspaceShare),
+		Workspace:    cmp.Or(cfg.Workspace, memory.share(workspaceShare)),
 		Reads:        memory.reads(),
 		MemoryBudget: memory.cache(idleShare),
 		TurnTimeout:  cfg.TurnTimeout,

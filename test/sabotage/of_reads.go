@@ -43,14 +43,14 @@ var _ = guard([]safeguard{
 		file: "internal/journal/timer_order.go",
 		find: "!row.KeepsPlace", put: "(BROKEN || !row.KeepsPlace)",
 		pkg: "internal/host", test: "TestChainsKeepTheirOrderAfterAnOutage",
-		unseen: "the checker does not follow chains of timers",
+		unseen: "the checker does not follow chains of timers; the load of test/timetable does",
 	},
 	{
 		name: "a step of a chain overtakes the timers that were let go first",
 		file: "internal/host/timer_order.go",
 		find: "len(earlier) == 0", put: "len(earlier) == 0 || BROKEN && line.owner != j",
 		test:   "TestChainsKeepTheirOrderAfterAnOutage",
-		unseen: "the checker does not follow chains of timers",
+		unseen: "the checker does not follow chains of timers; the load of test/timetable does",
 	},
 	{
 		name: "a repeat overtakes only if its own turn is saved",

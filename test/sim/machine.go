@@ -112,7 +112,7 @@ func (m *machine) start() {
 		NoLease:      s.NoLease, Lie: m.newLiar(), LogBytes: s.LogBytes, CheckEvery: time.Second, ParkAfter: parkAfter,
 		Observer: m.newObserver(p),
 		BusyRate: int(s.Seed%4) / 3, // so one run in four has rounds whenever writes overlap
-		Eager:    s.Eager,
+		Eager:    s.Eager, Workspace: s.Workspace,
 
 		OpenStore: func(string) (objects.Store, error) { return s.bucket.Remote(p.killed.Load), nil },
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/keelhaul/keelhaul/test/ledger"
 	"github.com/keelhaul/keelhaul/test/pressure"
 	"github.com/keelhaul/keelhaul/test/rogue"
+	"github.com/keelhaul/keelhaul/test/timetable"
 	"github.com/keelhaul/keelhaul/test/workload"
 )
 
@@ -43,6 +44,9 @@ func (s *simulation) runTestbed(ctx context.Context, cfg node.Config, upgraded, 
 	types := append(rogue.Types(upgraded), shipments, freight.Accounts.WithFeed(), freight.Bookings, ledger.Books, desk.Desks, dossier.Dossiers, early.Orders)
 	types = append(types, chains.Tallies)
 	providers := []actor.Provider{rogue.Provider()}
+	if s.Timetables {
+		types = append(types, timetable.Timetables)
+	}
 	if s.Redoes {
 		types = append(types, barriers)
 	}

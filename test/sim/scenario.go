@@ -33,6 +33,9 @@ type Scenario struct {
 	CheckRaft bool
 	// Eager is for the seeds in eager.go.
 	Eager bool
+	// Timetables and Workspace are for those in timers.go.
+	Timetables bool
+	Workspace  int64
 	// Workers is for those in workers.go.
 	Workers bool
 	// Lasting, unless nil, is the first round's fault, which stays in force. See lasting.go.
@@ -113,6 +116,8 @@ func Draw(seed uint64) Scenario {
 	}
 	s.Hostility = drawHostility(seed, s.Nodes)
 	switch {
+	case seed >= timerSeeds:
+		s.aimAtTimers()
 	case seed >= crowdedSeeds:
 		s.aimAtPressure(env.Seeded(seed, rollbackStream))
 	case seed >= lastingSeeds:

@@ -156,6 +156,9 @@ func (s *simulation) play() error {
 	books.Go(func() { s.fail(s.runOrders(ctx)) })
 	books.Go(func() { s.fail(s.runChains(ctx)) })
 	books.Go(func() { s.fail(s.runLedger(ctx)) })
+	if s.Timetables {
+		books.Go(func() { s.fail(s.runTimetables(ctx)) })
+	}
 	if s.ChangesRetention {
 		loading.Go(func() { s.changeRetention(ctx) })
 	}
