@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -17,6 +18,10 @@ func (g *Gateway) rejectOutlived(x *exchange, sends []*api.Send, results []api.R
 	var ages []time.Duration
 	if header != "" {
 		ages, bad = parseAges(header, len(sends))
+	}
+	// One number speaks for a whole batch. But in a frame it may be from a Go client that leaves out the zeros after it.
+	if kind := x.r.Header.Get("Content-Type"); len(ages) == 1 && kind != api.FrameType && kind != api.ChainsType {
+		ages = slices.Repeat(ages, len(sends))
 	}
 	for i, s := range sends {
 		err := bad
@@ -50,7 +55,7 @@ func parseAges(header string, sends int) (ages []time.Duration, _ *api.Error) {
 	for text := range strings.SplitSeq(header, ",") {
 		seconds, err := strconv.ParseUint(strings.TrimSpace(text), 10, 32)
 		if err != nil || len(ages) == sends {
-			return nil, invalid("%s must be a whole number of seconds for each send, with commas between them", api.HeaderDoubt)
+			return nil, invalid("%s must be a whole number of seconds, or one for each send with commas between them", api.HeaderDoubt)
 		}
 		ages = append(ages, time.Duration(seconds)*time.Second)
 	}

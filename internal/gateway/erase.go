@@ -27,13 +27,12 @@ func (g *Gateway) parseErasure(x *exchange) (*api.Send, *api.Error) {
 	if idErr == nil && !api.ValidID(id) { // a retry without one would erase the turns that have come since
 		idErr = invalid("an erasure needs an id (%s), the same on every attempt: %s", api.HeaderID, api.IDRule)
 	}
-	producer, producerErr := producerOf(x)
-	s := &api.Send{Type: x.actor.Type, Key: x.actor.Key, Message: api.EraseMessage, ID: id, Body: []byte("{}"), Producer: producer}
+	s := &api.Send{Type: x.actor.Type, Key: x.actor.Key, Message: api.EraseMessage, ID: id, Body: []byte("{}")}
 	if x.r.URL.RawQuery != "" || x.r.URL.ForceQuery { // it may be the rest of a key that was not escaped, and another actor would be erased
 		return nil, invalid("an erasure takes no query; a '?' in a key is written %%3F")
 	}
 	_, actorErr := catalog{g.Types}.checkActor(x.actor)
-	if err := cmp.Or(actorErr, idErr, producerErr, setAfter(s, x.r.Header[api.HeaderAfter]), checkAfter(s), x.memory.grow(requestCost+sendCost)); err != nil {
+	if err := cmp.Or(actorErr, idErr, setAfter(s, x.r.Header[api.HeaderAfter]), checkAfter(s), x.memory.grow(requestCost+sendCost)); err != nil {
 		return nil, err
 	}
 	return s, g.admit(x, len(s.Body))

@@ -46,11 +46,10 @@ func (g *Gateway) parseSend(x *exchange) (*api.Send, *api.Error) {
 		return nil, err
 	}
 	id, idErr := optionalHeader(x.r.Header, api.HeaderID)
-	producer, producerErr := producerOf(x)
-	s := &api.Send{Type: x.actor.Type, Key: x.actor.Key, Message: x.message, ID: id, Trace: x.r.Header.Get("Traceparent"), Producer: producer}
+	s := &api.Send{Type: x.actor.Type, Key: x.actor.Key, Message: x.message, ID: id, Trace: x.r.Header.Get("Traceparent")}
 	retries, retriesErr := optionalHeader(x.r.Header, api.HeaderRetries)
 	s.Retries = retries
-	if err := cmp.Or(idErr, producerErr, retriesErr, setAfter(s, x.r.Header[api.HeaderAfter])); err != nil {
+	if err := cmp.Or(idErr, retriesErr, setAfter(s, x.r.Header[api.HeaderAfter])); err != nil {
 		return nil, err
 	} else if x.webhook || g.webhooks.has(s) {
 		return g.parseWebhook(x, s)
@@ -78,7 +77,8 @@ func (g *Gateway) dispatch(x *exchange, sends []*api.Send, order *chains, result
 	attempt, badAttempt := attemptOf(x)
 	history, badHistory := g.historyOf(x)
 	ifState, badIfState := ifStateOf(x)
-	bad := cmp.Or(badAttempt, badHistory, badIfState)
+	producer, badProducer := producerOf(x)
+	bad := cmp.Or(badAttempt, badHistory, badIfState, badProducer)
 	p := &pendingResults{memory: &x.memory, results: results, complete: make(chan struct{})}
 	if order != nil {
 		p.again = make(chan int, len(sends))
@@ -88,7 +88,7 @@ func (g *Gateway) dispatch(x *exchange, sends []*api.Send, order *chains, result
 		if s != nil && bad != nil {
 			results[i].Err = bad
 		} else if s != nil {
-			s.Attempt, s.History, s.IfState = attempt, history, ifState
+			s.Attempt, s.History, s.IfState, s.Producer = attempt, history, ifState, cmp.Or(s.Producer, producer)
 			if numbered {
 				s.Request = attempt.Stamp(api.RequestAt(uint64(i)))
 			}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
 	"testing"
@@ -156,6 +157,29 @@ func TestBugWaitingRepeatOutlivesItsID(t *testing.T) {
 			got, err := c.Client.Read(t.Context(), "meter", key)
 			if c.Must(err); string(got.State) != `{"Units":3}` {
 				t.Errorf("with ordering %d, three messages left the meter at %s", ordering, got.State)
+			}
+		}
+	})
+}
+
+func TestAgeOfADoubtGuardsEverySendThatItIsFor(t *testing.T) {
+	meters := actor.Define("meter", actor.On[gasUse]("use", actor.ForgetID))
+	memcluster.Run(t, []actor.Definition{meters}, func(t *testing.T, c *memcluster.Cluster) {
+		c.Found(3, `"shards": 1`, `"retention_ms": 60000`)
+		time.Sleep(time.Second)
+		for ages, want := range map[string]int{"400": 3, "400,400,400": 3, "400,0": 1, "0,400,0": 1, "0": 0} {
+			var sends []string
+			for _, key := range []string{"a", "b", "c"} {
+				sends = append(sends, `{"type": "meter", "key": "`+key+`", "message": "use", "id": "`+ages+`", "body": {"Units": 1}}`)
+			}
+			request, _ := http.NewRequest("POST", c.Nodes[0].URL+"/v1/batch", strings.NewReader(`{"sends": [`+strings.Join(sends, ",")+`]}`))
+			request.Header.Set(api.HeaderDoubt, ages)
+			response, err := c.HTTP.Do(request)
+			c.Must(err)
+			answer, err := io.ReadAll(response.Body)
+			c.Must(err)
+			if response.Body.Close(); strings.Count(string(answer), `"code":"expired"`) != want {
+				t.Errorf("with %q, %d sends must get 410: %s", ages, want, answer)
 			}
 		}
 	})

@@ -15,14 +15,23 @@ import (
 	"github.com/keelhaul/keelhaul/test/must"
 )
 
-// chalkAs sends as a producer, alone or in a batch, and returns the answer.
-func chalkAs(c *memcluster.Cluster, n *memcluster.Node, batch bool, id, producer string) string {
+// The ways in which a send names its producer.
+const alone, inBatch, onBatch = "alone", "in a batch's send", "on a batch"
+
+// chalkAs sends as a producer, and returns the answer.
+func chalkAs(c *memcluster.Cluster, n *memcluster.Node, way, id, producer string) string {
 	path, body, header := "/v1/actors/slate/a/chalk", "{}", http.Header{api.HeaderID: {id}, api.HeaderProducer: {producer}}
 	if producer == "" {
 		header.Del(api.HeaderProducer)
 	}
-	if batch {
-		path, header = "/v1/batch", http.Header{}
+	if way == inBatch {
+		header = http.Header{}
+	} else if way == onBatch {
+		producer = ""
+	}
+	if way != alone {
+		header.Del(api.HeaderID)
+		path = "/v1/batch"
 		body = fmt.Sprintf(`{"sends": [{"type": "slate", "key": "a", "message": "chalk", "id": %q, "producer": %q, "body": {}}]}`, id, producer)
 	}
 	request := must.Get(http.NewRequest("POST", n.URL+path, strings.NewReader(body)))
@@ -47,7 +56,7 @@ func TestActorRefusesAProducersEarlierEpochs(t *testing.T) {
 		check := func(when string) {
 			time.Sleep(30 * time.Second)
 			for _, n := range c.Nodes {
-				for _, batch := range []bool{false, true} {
+				for _, way := range []string{alone, inBatch, onBatch} {
 					for _, try := range []struct{ id, producer, want string }{
 						{"late", "1-4", fenced}, {"epoch-4", "1-4", repeated}, {"", "1-5", applied}, {"", "2-1", applied}, {"", "", applied},
 						{"", "1-0", invalid}, {"", "1", invalid},
@@ -55,8 +64,8 @@ func TestActorRefusesAProducersEarlierEpochs(t *testing.T) {
 						if sent++; try.id == "" {
 							try.id = fmt.Sprint(sent)
 						}
-						if got := chalkAs(c, n, batch, try.id, try.producer); !strings.Contains(got, try.want) {
-							t.Errorf("%s, %+v at %s (batch: %t) got %s", when, try, n.Config.Name, batch, got)
+						if got := chalkAs(c, n, way, try.id, try.producer); !strings.Contains(got, try.want) {
+							t.Errorf("%s, %+v at %s (%s) got %s", when, try, n.Config.Name, way, got)
 						}
 					}
 				}

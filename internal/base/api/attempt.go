@@ -10,7 +10,8 @@ import (
 const HeaderAttempt = "Keelhaul-Attempt"
 
 // HeaderDoubt says for how many whole seconds each send of a request has been in doubt, in their order and with commas
-// between them. It is 0 for one that is not. Nodes of earlier releases pass it over.
+// between them. It is 0 for one that is not. In a batch of JSON, a single number is for all.
+// Nodes of earlier releases pass it over.
 const HeaderDoubt = "Keelhaul-Doubt-Seconds"
 
 // Attempt says which request of which client a send came in, so that a copy which
@@ -18,8 +19,8 @@ const HeaderDoubt = "Keelhaul-Doubt-Seconds"
 type Attempt struct {
 	Sender string // drawn by the client, for its lifetime
 	Number uint64 // rises with each request
-	// Settle asks that if a send's handler fails, or is too old for its actor, the sender's copies of it up to this
-	// request are barred for good. The error then says so: see [Error.Settled].
+	// Settle asks that if a send's handler fails, or is too old for its actor, or its body does not fit, the sender's
+	// copies of it up to this request are barred for good. The error then says so: see [Error.Settled].
 	Settle bool
 }
 

@@ -12,7 +12,7 @@ type Producer struct {
 	Epoch  uint64 // rises from each owner to the next, and is never zero
 }
 
-// HeaderProducer has a single send's [Producer]. In a batch that is the field "producer".
+// HeaderProducer has the [Producer] of a request's sends. In a batch, a send's field "producer" goes before it.
 const HeaderProducer = "Keelhaul-Producer"
 
 // ProducerVersion is the first cluster version in which every node heeds a [Producer].
