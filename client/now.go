@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -15,8 +16,13 @@ import (
 // that is left out, and nothing shows it. So the question cannot be retried at leisure, as others are. It
 // goes to several nodes at once, and if none of them answers, the watch fails. So does a feed from now.
 // A watch's question that leaves late says how late, and counts only if the node has looked back that far.
+//
+// That leaves out the question's own way to the node, which on a starved client takes seconds. So the node also says how
+// old the turn at its position is. Unless that shows it to be from before the watch, the question is asked again.
 const (
 	askedAtOnce = 5
+	// After so many such answers, the link itself is slow. Later questions allow for the quickest trip, and so may start early.
+	exactPeeks, maxPeeks = 3, 8
 	// Attempts that fail at once, as on a connection that was dead, are repeated for so long.
 	askAgainWithin, askAgainAfter = 250 * time.Millisecond, 50 * time.Millisecond
 
@@ -30,13 +36,28 @@ func (c *Client) nextTurn(ctx context.Context, of ident.Actor) (place, error) {
 	orElse := fmt.Sprintf("no node said where %v is as the watch began, and to begin later could skip turns; read the actor, and watch after that read", of)
 	began := time.Now()
 	return askAtOnce(ctx, c, of.Slice(), "watching "+of.String(), orElse, func(ctx context.Context, n *node) (place, error) {
-		w := &watch{Client: c, path: watchPath(of) + "?peek=true"}
-		if ago := time.Since(began); ago > askAgainWithin {
+		return c.peek(ctx, n, of, began)
+	})
+}
+
+// peek asks one node where an actor was as its watch began.
+func (c *Client) peek(ctx context.Context, n *node, of ident.Actor, began time.Time) (place, error) {
+	quickest := time.Duration(math.MaxInt64)
+	for peeks := range maxPeeks {
+		w, left := &watch{Client: c, path: watchPath(of) + "?peek=true"}, time.Now()
+		ago := left.Sub(began)
+		if peeks >= exactPeeks {
+			ago += quickest
+		}
+		if ago > askAgainWithin {
 			w.path, w.late = fmt.Sprintf("%s&ago_ms=%d", w.path, ago.Milliseconds()), true
 		}
-		_, err := w.follow(ctx, n, false)
-		return w.place, err
-	})
+		if _, err := w.follow(ctx, n, false); err != nil || w.age == nil || time.Since(began) <= *w.age+askAgainWithin {
+			return w.place, err
+		}
+		quickest = min(quickest, time.Since(left))
+	}
+	return place{}, fmt.Errorf("the answers of %s come too late", n.url)
 }
 
 // question is one attempt at having a node say how things are now.

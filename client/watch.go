@@ -26,8 +26,9 @@ const watchBeat = 3 * time.Second
 // nodes fail meanwhile. To see a state and all that follows it, [Client.Read] it
 // and use [Client.WatchAfterRead].
 //
-// The next turn is as the first node to answer sees it, a round trip after the iteration begins
-// as a rule. Several are asked at once. If none answers that attempt, the watch ends with an
+// The next turn is as the first node to answer sees it, within about a quarter of a second after the
+// iteration begins. A Client that is farther than that may begin up to a round trip before it instead.
+// Several nodes are asked at once. If none answers that attempt, the watch ends with an
 // [Error] of status 503, since to begin later could skip turns. One from a position keeps trying.
 //
 // The sequence ends only with an error: that of ctx, say, or one with
@@ -86,8 +87,9 @@ type watch struct {
 	place
 	path    string
 	yield   func(Turn, error) bool
-	stopped bool // by the caller
-	late    bool // it asks where the actor was
+	stopped bool           // by the caller
+	late    bool           // it asks where the actor was
+	age     *time.Duration // of the turn before next, if the answer to such a question has said
 }
 
 // follow reads one connection to its end, which is an error unless the caller has
@@ -125,6 +127,9 @@ func (w *watch) follow(ctx context.Context, n *node, _ bool) (retryAfter time.Du
 
 	if w.late && resp.Header.Get(api.HeaderLookedBack) == "" {
 		return 0, fmt.Errorf("%s is of an earlier release, and cannot say where the actor was", base)
+	}
+	if ms, err := strconv.ParseUint(resp.Header.Get(api.HeaderAge), 10, 32); err == nil {
+		w.age = new(time.Duration(ms) * time.Millisecond)
 	}
 	w.token = cmp.Or(w.token, resp.Header.Get(api.HeaderLastToken))
 	w.holdsAsOf(resp.Header.Get(api.HeaderRecoveries))

@@ -18,8 +18,8 @@ type Browser interface {
 	// Await returns the actor's position once it has reached want, or a lower one
 	// before ctx ends. For want 0 it reflects every committed turn.
 	Await(ctx context.Context, a ident.Actor, want ident.Position) (ident.Position, error)
-	// PositionAgo returns the position that the actor had so long ago.
-	PositionAgo(ctx context.Context, a ident.Actor, ago time.Duration) (ident.Position, error)
+	// Peek returns the position that the actor had so long ago, which may be no time.
+	Peek(ctx context.Context, a ident.Actor, ago time.Duration) (api.Peek, error)
 	ListActors(ctx context.Context, typ, prefix, after string, limit int) (api.ActorList, error)
 	ListStates(ctx context.Context, typ, after string, limit int) (_ api.FeedRecords, next string, _ error)
 	Pending(ctx context.Context, a ident.Actor) (api.Pending, error)

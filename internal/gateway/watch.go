@@ -121,7 +121,7 @@ func (g watchRoute) watch(x *exchange) error {
 // peek answers with the first event of a watch without a position, and ends. Clients ask
 // several nodes for that at once, so it takes no watcher's place.
 // One that asks late says how long ago its watch began.
-func (g watchRoute) peek(x *exchange) (err error) {
+func (g watchRoute) peek(x *exchange) error {
 	agoMs, bad := positive(x.r.URL.Query(), "ago_ms", 0)
 	if bad != nil {
 		return bad
@@ -132,15 +132,16 @@ func (g watchRoute) peek(x *exchange) (err error) {
 		turnReader: g.turnReader, Cluster: g.Cluster, x: x,
 		silence: minSilence, recoveries: g.countRecoveries(x.actor),
 	}
-	var reached ident.Position
-	if agoMs == 0 {
-		reached, err = g.Browser.Await(ctx, x.actor, 0)
-	} else {
-		ago := time.Duration(min(agoMs, math.MaxUint32))*time.Millisecond + time.Since(x.start)
-		reached, err = g.Browser.PositionAgo(ctx, x.actor, ago)
+	var ago time.Duration
+	if agoMs > 0 {
+		ago = time.Duration(min(agoMs, math.MaxUint32))*time.Millisecond + time.Since(x.start)
 	}
+	peek, err := g.Browser.Peek(ctx, x.actor, ago)
 	if err != nil {
 		return err
+	}
+	if peek.Age != nil {
+		x.w.Header().Set(api.HeaderAge, fmt.Sprint(peek.Age.Milliseconds()))
 	}
 	if agoMs > 0 {
 		x.w.Header().Set(api.HeaderLookedBack, "true")
@@ -148,7 +149,7 @@ func (g watchRoute) peek(x *exchange) (err error) {
 	x.status = http.StatusOK
 	x.w.Header().Set("Content-Type", "text/event-stream")
 	x.w.Header().Set(api.HeaderRecoveries, fmt.Sprint(peeker.recoveries))
-	peeker.write(fmt.Appendf(nil, "id: %s\n\n", peeker.eventID(reached)))
+	peeker.write(fmt.Appendf(nil, "id: %s\n\n", peeker.eventID(peek.Position)))
 	return nil
 }
 

@@ -103,6 +103,7 @@ func (c *commit) settle(err error) {
 		sh.metrics.turns.Add(float64(turns))
 		sh.turns.Add(uint64(turns))
 		sh.heat.count(c.actors)
+		sh.slowSaves.note(c.writes, sh.began)
 	}
 	for _, w := range c.writes {
 		switch {

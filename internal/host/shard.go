@@ -35,6 +35,7 @@ type shard struct {
 	turns    atomic.Uint64 // committed
 	appends  *progress
 
+	slowSaves     slowSaves
 	unconfirmed   unconfirmed
 	unsavedTimers atomic.Int64 // see [shard.awaitTimerRoom]
 

@@ -2,6 +2,7 @@ package host
 
 import (
 	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 )
 
@@ -35,6 +36,16 @@ func (u *unsavedWrites) sendOf(id string) *api.Send {
 		}
 	}
 	return nil
+}
+
+// has reports whether the turn at a position is among them.
+func (u *unsavedWrites) has(position ident.Position) bool {
+	for w := u.last; w != nil && w.job != nil; w = w.before {
+		if w.position == position {
+			return true
+		}
+	}
+	return false
 }
 
 // lastReceipt is nil unless the latest is the turn of that id.

@@ -53,43 +53,97 @@ func (h *Host) Await(ctx context.Context, a ident.Actor, want ident.Position, pa
 	return position, nil
 }
 
-// PositionAt returns the position of an actor's last turn that began no later than some recent time.
-//
-// The history has each turn's time by its host's clock, and no two hosts' clocks are compared. So this host
-// can tell only if it had the shard by then, since all other hosts' turns are then earlier.
-func (h *Host) PositionAt(ctx context.Context, a ident.Actor, then time.Time) (ident.Position, error) {
+// Peek returns an actor's position, and for how long it has had that at least. A client whose question has
+// been under way for longer cannot tell whether that turn came before its watch, and has the host look back.
+func (h *Host) Peek(ctx context.Context, a ident.Actor) (api.Peek, error) {
 	sh := h.shardOf(a.Slice())
 	if sh == nil {
-		return 0, ErrNotHost
+		return api.Peek{}, ErrNotHost
 	}
 	reached, err := sh.session.ReadPosition(ctx, a)
 	if err != nil {
-		return 0, readError(err)
+		return api.Peek{}, readError(err)
+	}
+	turn, err := sh.timeTurn(ctx, a, reached)
+	if err != nil { // only a late client needs the age, and it asks again
+		turn.saved = time.Now()
+	}
+	return api.Peek{Position: reached, Age: new(time.Since(turn.saved))}, nil
+}
+
+// PeekAt is [Host.Peek] for the actor's last turn that was saved no later than some recent time.
+//
+// The history has each turn's time by its host's clock, and no two hosts' clocks are compared for this. So this host
+// can tell only if it had the shard by then, since all other hosts' turns are then earlier.
+func (h *Host) PeekAt(ctx context.Context, a ident.Actor, then time.Time) (api.Peek, error) {
+	sh := h.shardOf(a.Slice())
+	if sh == nil {
+		return api.Peek{}, ErrNotHost
+	}
+	reached, err := sh.session.ReadPosition(ctx, a)
+	if err != nil {
+		return api.Peek{}, readError(err)
 	}
 	if reached > 0 && then.Before(sh.began) {
-		return 0, errStartUnknown(a, "it has changed hosts since")
+		return api.Peek{}, errStartUnknown(a, "it has changed hosts since")
 	}
-	wall, _ := h.Time()
-	thenMs := wall.Add(-time.Since(then)).UnixMilli()
 
 	// The answer is within low and high. As a rule it is the last turn, which is therefore tried first.
-	low, high := ident.Position(0), reached
+	low, high, saved := ident.Position(0), reached, time.Time{}
 	for at := high; low < high; at = high - (high-low)/2 {
-		page, err := h.History(ctx, a, at, 1)
-		if err != nil {
-			return 0, err
-		}
-		outlived := len(page.Turns) == 0 || page.Turns[0].Position != at
-		switch _, retention := h.RetentionNow(); {
-		case outlived && time.Since(then) > retention:
-			return 0, errStartUnknown(a, "its turns since may have outlived the retention")
-		case outlived || page.Turns[0].Token != sh.session.Token() || page.Turns[0].TimeMs <= thenMs:
-			low = at
+		switch turn, err := sh.timeTurn(ctx, a, at); {
+		case err != nil:
+			return api.Peek{}, err
+		case turn.outlived && turn.saved.After(then):
+			return api.Peek{}, errStartUnknown(a, "its turns since may have outlived the retention")
+		case !turn.saved.After(then):
+			low, saved = at, turn.saved
 		default:
 			high = at - 1
 		}
 	}
-	return low, nil
+	return api.Peek{Position: low, Age: new(time.Since(saved))}, nil
+}
+
+// timedTurn says by when a turn was saved.
+type timedTurn struct {
+	saved    time.Time // zero for position 0
+	outlived bool      // the retention
+}
+
+// timeTurn is for a committed turn.
+func (sh *shard) timeTurn(ctx context.Context, a ident.Actor, position ident.Position) (timedTurn, error) {
+	if position == 0 {
+		return timedTurn{}, nil
+	} else if sh.isBeingSaved(a, position) {
+		return timedTurn{saved: time.Now()}, nil
+	}
+	page, err := sh.History(ctx, a, position, 1)
+	if err != nil {
+		return timedTurn{}, err
+	} else if len(page.Turns) == 0 || page.Turns[0].Position != position {
+		_, retention := sh.RetentionNow()
+		return timedTurn{time.Now().Add(-retention), true}, nil
+	}
+	wall, _ := sh.Time()
+	began := time.Since(sh.began) - wall.Sub(time.UnixMilli(page.Turns[0].TimeMs))
+	if page.Turns[0].Token != sh.session.Token() { // it was saved before the fence, whatever that host's clock said
+		return timedTurn{saved: sh.began.Add(min(began, 0))}, nil
+	}
+	return timedTurn{saved: sh.began.Add(sh.slowSaves.savedAt(a, position, began))}, nil
+}
+
+// isBeingSaved reports whether a turn that reads can see has yet to be noted among the [slowSaves].
+func (sh *shard) isBeingSaved(of ident.Actor, position ident.Position) bool {
+	sh.mu.Lock()
+	a := sh.actors[of]
+	sh.mu.Unlock()
+	if a == nil {
+		return false
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.unsaved.has(position)
 }
 
 func errStartUnknown(a ident.Actor, why string) error {

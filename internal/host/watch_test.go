@@ -62,12 +62,51 @@ func TestAHostSaysWhereAnActorWasSinceItHasHadIt(t *testing.T) {
 			w.Must(w.send("a", note{Line: strconv.Itoa(i)}).err)
 		}
 		for want, then := range append(times, time.Now()) {
-			if got, err := h.PositionAt(t.Context(), a, then); got != ident.Position(want) || err != nil {
-				t.Errorf("got position %d, %v; want %d", got, err, want)
+			if got, err := h.PeekAt(t.Context(), a, then); got.Position != ident.Position(want) || err != nil {
+				t.Errorf("got position %d, %v; want %d", got.Position, err, want)
 			}
 		}
-		if got, err := h.PositionAt(t.Context(), a, times[0].Add(-time.Minute)); !api.HasCode(err, api.CodeExpired) {
-			t.Errorf("before it had the shard: position %d, %v", got, err)
+		if got, err := h.PeekAt(t.Context(), a, times[0].Add(-time.Minute)); !api.HasCode(err, api.CodeExpired) {
+			t.Errorf("before it had the shard: position %d, %v", got.Position, err)
 		}
 	})
+}
+
+// Each turn begins before the time that is asked about, and is saved after it.
+func TestLookingBackCountsOnlyTurnsThatWereSaved(t *testing.T) {
+	for name, c := range map[string]struct {
+		handler, sync time.Duration
+		others        int // slow turns that follow
+	}{
+		"slow handler":          {handler: time.Second},
+		"slow disks":            {sync: time.Second},
+		"many slow turns since": {handler: time.Second, others: 400},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inRoomyWorld(t, func(t *testing.T, w *world) {
+				h, a := w.host.Load(), ident.Actor{Type: "diary", Key: "a"}
+				w.Must(w.send("a", note{}).err)
+				time.Sleep(time.Minute)
+				for _, n := range w.Nodes {
+					n.DelaySyncs(c.sync)
+				}
+				slow := w.begin("a", "slow", "", note{Hang: c.handler})
+				time.Sleep(time.Second / 2)
+				during := time.Now()
+				w.Must((<-slow).err)
+				time.Sleep(time.Second / 4)
+				after := time.Now()
+				for range c.others {
+					w.Must(w.send("other", note{Hang: 200 * time.Millisecond}).err)
+				}
+				if got, err := h.PeekAt(t.Context(), a, during); err != nil || got.Position != 1 || *got.Age < time.Minute {
+					t.Errorf("while the turn was unsaved: %+v, %v", got, err)
+				}
+				got, err := h.Peek(t.Context(), a)
+				if err != nil || got.Position != 2 || *got.Age >= time.Since(during) || c.others == 0 && *got.Age < time.Since(after) {
+					t.Errorf("now: %+v, %v", got, err)
+				}
+			})
+		})
+	}
 }

@@ -53,6 +53,7 @@ func TestAllClientsAreToldTheTruth(t *testing.T) {
 			t.Run("of a history whose end is lost", func(t *testing.T) { testHistoryOfLostTurns(t, tell) })
 			t.Run("of an erasure", func(t *testing.T) { testErasure(t, node, tell) })
 			t.Run("as a watch begins", func(t *testing.T) { testWatchStart(t, node, tell, name == "TypeScript") })
+			t.Run("as a watch begins late", func(t *testing.T) { testWatchWhoseQuestionIsLateOnItsWay(t, node, tell) })
 		})
 	}
 }

@@ -2,6 +2,8 @@ package clients_test
 
 import (
 	"net/http"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -55,5 +57,28 @@ func testWatchStart(t *testing.T, node string, tell teller, asksAgain bool) {
 				t.Errorf("it was told %q, want %q", got, c.want)
 			}
 		})
+	}
+}
+
+// The question leaves at once, and reaches the node only after a turn that the watch must have.
+func testWatchWhoseQuestionIsLateOnItsWay(t *testing.T, node string, tell teller) {
+	t.Parallel()
+	p, key := newProxy(t, node, false), keyOf(t)
+	tellInGo(t, node, key, "pay=1")
+	time.Sleep(2 * time.Second) // so that a busy machine leaves no doubt about that one
+	var first sync.Once
+	url := serve(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Query().Has("peek") {
+			first.Do(func() {
+				time.Sleep(time.Second)
+				tellInGo(t, node, key, "pay=1")
+			})
+		} else if strings.HasSuffix(r.URL.Path, "/watch") {
+			tellInGo(t, node, key, "pay=1") // for a watch that has started late
+		}
+		p.pass(w, r)
+	})
+	if got := tell(t, url, key, "watch"); got != "watch 2\n" {
+		t.Errorf("it was told %q", got)
 	}
 }

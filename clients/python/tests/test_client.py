@@ -202,7 +202,7 @@ class ClientTest(unittest.TestCase):
     def test_no_rejection_ends_a_doubt(self) -> None:
         for status, code, attempts in [
             (500, "handler_failed", 3),
-            (400, "invalid", 1),
+            (400, "invalid", 2),  # the second asks for a bar
             (401, "unauthenticated", 1),
             (403, "forbidden", 1),
             (404, "unknown_message", 1),

@@ -117,7 +117,7 @@ class ConnectionsTest(unittest.TestCase):
                 asked[node] += 1
             arrived.release()
             answer.wait()
-            return mock.Mock(next=7, recoveries=0)
+            return mock.Mock(next=7, recoveries=0, age=None)
 
         with mock.patch("keelhaul._exchange.MAX_SPARE_ASKS", 2):
             actor = keelhaul.Client(["http://a", "http://b", "http://c"]).actor("t", "k")

@@ -253,7 +253,7 @@ class HostsTest(unittest.TestCase):
                 stranger_asked.set()
                 raise Rejected(401, keelhaul.Problem(401, "unauthenticated", ""), 0)
             stranger_asked.wait()
-            return mock.Mock(next=7, recoveries=0)
+            return mock.Mock(next=7, recoveries=0, age=None)
 
         with mock.patch.object(Routes, "_probe"), mock.patch("keelhaul._nodes.Stream", stream):
             until(lambda: actor.read() and len(nodes._routes._nodes) == 3)
@@ -378,7 +378,7 @@ class HostsTest(unittest.TestCase):
             ({"c": [problem(422, "refused")]}, "held bcd", "b Refused d"),
             ({"c": [uncertain], "d": [uncertain]}, "held bcd c d", "b c d"),
             ({"c": [rejected, rejected], "d": [problem(425, "predecessor_missing")]}, "held bcd c d", "b Problem d"),
-            ({"c": [uncertain, rejected, rejected], "d": [uncertain]}, "held bcd c c", "b Unknown Unknown"),
+            ({"c": [uncertain, rejected, rejected, rejected], "d": [uncertain]}, "held bcd c c c", "b Unknown Unknown"),
         ]
         for results, requests, outcomes in stories:
             node = self.node()

@@ -26,6 +26,8 @@ const maxExtraAttempts = 4;
 const silenceSteps = 8; // of a stream: more than the turns of the event loop that it takes to connect and be answered
 const askedAtOnce = 5; // nodes, for where a watch starts
 const askAgainWithinMs = 250; // if they fail at once, as on a connection that was dead
+// After so many answers that came too late, the link itself is slow. Later questions allow for the quickest trip.
+const [exactPeeks, maxPeeks] = [3, 8];
 
 /** A request about one actor. */
 export interface ActorRequest extends Request {
@@ -126,17 +128,27 @@ export class Nodes {
     return this.#persist(request, limit, (_, choose) => Stream.open(choose(), request, patience, from));
   }
 
-  /** Returns where a watch without a position starts. A question that leaves late has the node look back. */
+  /**
+   * Returns where a watch without a position starts. A question that leaves late has the node look back. It may be late on
+   * its way too. So it is asked again, unless its turn's age shows that to be from before the watch.
+   */
   nextTurn(request: ActorRequest, limit: Limit): Promise<{ next: number; recoveries: number }> {
     const began = performance.now();
     const peek = async (node: Node, signal: AbortSignal) => {
-      const agoMs = Math.floor(performance.now() - began);
-      const late = agoMs > askAgainWithinMs;
-      const asked = late ? { ...request, path: `${request.path}&ago_ms=${agoMs}` } : request;
-      const stream = await Stream.open(node, asked, this.#heartbeat(signal));
-      await stream.close();
-      if (late && !stream.lookedBack) throw new Problem(503, "unavailable", "a node of an earlier release cannot say where the actor was");
-      return stream;
+      let quickestMs = Infinity;
+      for (let peeks = 0; peeks < maxPeeks; peeks++) {
+        const left = performance.now();
+        const agoMs = Math.floor(left - began + (peeks >= exactPeeks ? quickestMs : 0));
+        const late = agoMs > askAgainWithinMs;
+        const asked = late ? { ...request, path: `${request.path}&ago_ms=${agoMs}` } : request;
+        const stream = await Stream.open(node, asked, this.#heartbeat(signal));
+        const came = performance.now();
+        await stream.close();
+        if (late && !stream.lookedBack) throw new Problem(503, "unavailable", "a node of an earlier release cannot say where the actor was");
+        if (stream.ageMs === undefined || came - began <= stream.ageMs + askAgainWithinMs) return stream;
+        quickestMs = Math.min(quickestMs, came - left);
+      }
+      throw new Problem(503, "unavailable", "the node's answers come too late");
     };
     const orElse =
       "no node said where the actor is as the watch began, and to begin later could skip turns; " +
@@ -269,7 +281,7 @@ export class Nodes {
           request.settle ||= request.uncertain;
         }
         // A batch's answer ends no doubt.
-        if (failure.code === "not_yet" && request.uncertain && !request.settle) request.settle = true;
+        if (["not_yet", "invalid"].includes(failure.code) && request.uncertain && !request.settle) request.settle = true;
         else if (!retryable(failure) || handlerFailures === maxHandlerFailures) throw failure;
         // One more attempt could only put it in doubt again.
         if (request.abandoned && failure.settled && !request.uncertain) throw failure;

@@ -10,6 +10,8 @@ export const lastTokenHeader = "Keelhaul-Last-Token";
 export const recoveriesHeader = "Keelhaul-Recoveries";
 /** Says that a node has heeded a peek's ago_ms. */
 const lookedBackHeader = "Keelhaul-Looked-Back";
+/** Has the least age of the turn at a peek's position. */
+const ageHeader = "Keelhaul-Age-Ms";
 export const peek = "/watch?peek=true";
 
 /** A stream that a node has begun. */
@@ -20,6 +22,7 @@ export class Stream {
     readonly lastToken: string | null,
     readonly recoveries: number,
     readonly lookedBack: boolean,
+    readonly ageMs: number | undefined,
     private readonly first: Event,
     private readonly rest: AsyncGenerator<Event, void>,
   ) {}
@@ -33,7 +36,8 @@ export class Stream {
     // A position may have come from a document, and so be a bigint.
     if (begins !== undefined && begins === Number(from ?? begins)) {
       const recoveries = Number(headers.get(recoveriesHeader));
-      return new Stream(begins, headers.get(lastTokenHeader), recoveries, !!headers.get(lookedBackHeader), first, rest);
+      const ageMs = headers.get(ageHeader) ? Number(headers.get(ageHeader)) : undefined;
+      return new Stream(begins, headers.get(lastTokenHeader), recoveries, !!headers.get(lookedBackHeader), ageMs, first, rest);
     }
     await rest.return();
     throw new Error("got 200, and not the stream that was asked for");

@@ -149,7 +149,7 @@ test("a doubt that has outlived its id is given up", async (t) => {
 test("no rejection ends a doubt", async (t) => {
   for (const [status, code, attempts] of [
     [500, "handler_failed", 3],
-    [400, "invalid", 1],
+    [400, "invalid", 2], // the second asks for a bar
     [401, "unauthenticated", 1],
     [403, "forbidden", 1],
     [404, "unknown_message", 1],

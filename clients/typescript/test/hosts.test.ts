@@ -291,7 +291,7 @@ test("an actor's sends travel as chains, and only a spent id leaves its place", 
     [{ c: [problem(422, "refused")] }, "a bcd", "a b Refused d"],
     [{ c: [uncertain], d: [uncertain] }, "a bcd c d", "a b c d"],
     [{ c: [rejected, rejected], d: [behind] }, "a bcd c d", "a b Problem d"],
-    [{ c: [uncertain, rejected, rejected], d: [uncertain] }, "a bcd c c", "a b Unknown Unknown"],
+    [{ c: [uncertain, rejected, rejected, rejected], d: [uncertain] }, "a bcd c c c", "a b Unknown Unknown"],
   ];
   for (const [results, requests, outcomes] of stories) {
     const cluster = new Cluster();

@@ -2,6 +2,7 @@ package api
 
 import (
 	"encoding/json"
+	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
@@ -16,6 +17,8 @@ const (
 	HeaderLastToken = "Keelhaul-Last-Token"
 	// HeaderLookedBack says that a node has heeded a peek's ago_ms. One of an earlier release ignores that.
 	HeaderLookedBack = "Keelhaul-Looked-Back"
+	// HeaderAge has a [Peek]'s Age, in milliseconds.
+	HeaderAge = "Keelhaul-Age-Ms"
 	// HeaderRecoveries has the [State.Recoveries] as of which a watch's position is meant, in its request and its answer.
 	HeaderRecoveries = "Keelhaul-Recoveries"
 	EventTurn        = "turn"    // its data is a Turn, and its id the position
@@ -103,4 +106,11 @@ type PendingMail struct {
 	Number   uint64 `json:"number"`
 	Message  string `json:"message,omitempty"`
 	Exchange string `json:"exchange,omitempty"`
+}
+
+// Peek is where a watch without a position starts.
+type Peek struct {
+	Position ident.Position
+	// Age is the least time since that turn was saved. A host of an earlier release does not say.
+	Age *time.Duration
 }

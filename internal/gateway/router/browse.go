@@ -19,17 +19,34 @@ func (r *Router) Await(ctx context.Context, a ident.Actor, want ident.Position) 
 	return ident.Position(answer.GetPosition()), err
 }
 
-// lookBackVersion brought [Router.PositionAgo].
+// lookBackVersion brought a [Router.Peek] into the past.
 const lookBackVersion = 13
 
-// PositionAgo returns the position that an actor had so long ago.
-func (r *Router) PositionAgo(ctx context.Context, a ident.Actor, ago time.Duration) (ident.Position, error) {
-	if !r.Speaks(lookBackVersion) {
-		return 0, api.Errorf(api.CodeUnavailable, "no host can say where %s was until all nodes are upgraded", a)
+// Peek returns the position that an actor had so long ago, which may be no time.
+func (r *Router) Peek(ctx context.Context, a ident.Actor, ago time.Duration) (api.Peek, error) {
+	work := &pb.Await{Peek: true}
+	if ago > 0 && !r.Speaks(lookBackVersion) {
+		return api.Peek{}, api.Errorf(api.CodeUnavailable, "no host can say where %s was until all nodes are upgraded", a)
+	} else if ago > 0 {
+		work.AgoMs = uint32(min(max(ago.Milliseconds(), 1), math.MaxUint32))
 	}
-	work := &pb.Await{AgoMs: uint32(min(max(ago.Milliseconds(), 1), math.MaxUint32))}
 	answer, err := r.await(ctx, &pb.Request{Type: a.Type, Key: a.Key, Work: &pb.Request_Await{Await: work}})
-	return ident.Position(answer.GetPosition()), err
+	if err != nil {
+		return api.Peek{}, err
+	}
+	peek := api.Peek{Position: ident.Position(answer.Position)}
+	if answer.AgeMs != nil {
+		peek.Age = new(time.Duration(*answer.AgeMs) * time.Millisecond)
+	}
+	return peek, nil
+}
+
+func answerOfPeek(peek api.Peek, err error) *pb.Answer {
+	answer := &pb.Answer{Position: uint64(peek.Position)}
+	if peek.Age != nil {
+		answer.AgeMs = new(uint32(min(max(peek.Age.Milliseconds(), 0), math.MaxUint32)))
+	}
+	return answerOf(answer, err)
 }
 
 func (r *Router) serveAwait(request *pb.Request, deadline time.Time, done func(*pb.Answer)) {
@@ -37,8 +54,9 @@ func (r *Router) serveAwait(request *pb.Request, deadline time.Time, done func(*
 	then := time.Now().Add(-time.Duration(work.AgoMs) * time.Millisecond)
 	r.read(request, deadline, done, func(ctx context.Context) *pb.Answer {
 		if work.AgoMs > 0 {
-			position, err := r.Host.PositionAt(ctx, actor, then)
-			return answerOf(&pb.Answer{Position: uint64(position)}, err)
+			return answerOfPeek(r.Host.PeekAt(ctx, actor, then))
+		} else if work.Peek {
+			return answerOfPeek(r.Host.Peek(ctx, actor))
 		}
 		patience := time.Until(deadline) * 3 / 4 // the rest is for the way back
 		position, err := r.Host.Await(ctx, actor, ident.Position(work.Position), patience)

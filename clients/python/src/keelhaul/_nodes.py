@@ -31,6 +31,8 @@ BLIND_UPLOAD = 5.0
 MAX_EXTRA_ATTEMPTS = 4
 ASKED_AT_ONCE = 5  # nodes, for where a watch starts
 ASK_AGAIN_WITHIN = 0.25  # seconds, if they fail at once, as on a connection that was dead
+# After so many answers that came too late, the link itself is slow. Later questions allow for the quickest trip.
+EXACT_PEEKS, MAX_PEEKS = 3, 8
 RETRYABLE = {"overloaded", "handler_failed", "unavailable", "minority"}
 
 Place = tuple[int, int]  # a position, and the count of recoveries as of which it is meant
@@ -134,17 +136,26 @@ class Nodes:
         )
 
     def next_turn(self, request: Request) -> Place:
-        """Return where a watch without a position starts. A question that leaves late has the node look back."""
+        """Return where a watch without a position starts. A question that leaves late has the node look back.
+
+        It may be late on its way too. So it is asked again, unless its turn's age shows that to be from before the watch.
+        """
         began = time.monotonic()
 
         def peek(node: Node) -> Place:
-            ago = time.monotonic() - began
-            late = ago > ASK_AGAIN_WITHIN
-            asked = replace(request, path=f"{request.path}&ago_ms={int(ago * 1000)}") if late else request
-            with closing(Stream(node, asked, self._beat, None)) as stream:
-                if late and not stream.looked_back:
-                    raise Problem(503, "unavailable", "a node of an earlier release cannot say where the actor was")
-                return stream.next, stream.recoveries
+            quickest = math.inf
+            for peeks in range(MAX_PEEKS):
+                left = time.monotonic()
+                ago = left - began + (quickest if peeks >= EXACT_PEEKS else 0)
+                late = ago > ASK_AGAIN_WITHIN
+                asked = replace(request, path=f"{request.path}&ago_ms={int(ago * 1000)}") if late else request
+                with closing(Stream(node, asked, self._beat, None)) as stream:
+                    if late and not stream.looked_back:
+                        raise Problem(503, "unavailable", "a node of an earlier release cannot say where the actor was")
+                    if stream.age is None or time.monotonic() - began <= stream.age + ASK_AGAIN_WITHIN:
+                        return stream.next, stream.recoveries
+                quickest = min(quickest, time.monotonic() - left)
+            raise Problem(503, "unavailable", "the node's answers come too late")
 
         return self._at_once(
             request,
@@ -226,7 +237,7 @@ class Nodes:
             if isinstance(failure, Problem):
                 handler_failures += failure.code == "handler_failed"
                 request.settle = request.settle or failure.code == "handler_failed" and request.uncertain
-                if failure.code == "not_yet" and request.uncertain and not request.settle:
+                if failure.code in ("not_yet", "invalid") and request.uncertain and not request.settle:
                     request.settle = True  # a batch's answer ends no doubt
                 elif failure.code not in RETRYABLE or handler_failures == MAX_HANDLER_FAILURES:
                     raise failure

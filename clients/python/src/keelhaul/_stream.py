@@ -10,6 +10,7 @@ Event = dict[str, str]
 LAST_TOKEN = "Keelhaul-Last-Token"  # of the turn before a stream or a page, by which a node knows if that has been lost
 RECOVERIES = "Keelhaul-Recoveries"  # as of which a position is meant, which counts if there is no token
 LOOKED_BACK = "Keelhaul-Looked-Back"  # the node has heeded a peek's ago_ms
+AGE = "Keelhaul-Age-Ms"  # of the turn at a peek's position, at least
 PEEK = "/watch?peek=true"
 
 
@@ -32,6 +33,8 @@ class Stream:
         self.last_token = self._response.getheader(LAST_TOKEN, "")
         self.recoveries = int(self._response.getheader(RECOVERIES, "0"))
         self.looked_back = bool(self._response.getheader(LOOKED_BACK))
+        age = self._response.getheader(AGE, "")
+        self.age = int(age) / 1000 if age.isdecimal() else None  # seconds
         self._events = chain([first], events)
 
     def __iter__(self) -> Iterator[Event]:

@@ -1643,6 +1643,7 @@ type Await struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	AgoMs         uint32                 `protobuf:"varint,2,opt,name=ago_ms,json=agoMs,proto3" json:"ago_ms,omitempty"` // asks instead where the actor was so long ago; since version 13
+	Peek          bool                   `protobuf:"varint,615,opt,name=peek,proto3" json:"peek,omitempty"`              // asks for Answer.age_ms too, as ago_ms does
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1689,6 +1690,13 @@ func (x *Await) GetAgoMs() uint32 {
 		return x.AgoMs
 	}
 	return 0
+}
+
+func (x *Await) GetPeek() bool {
+	if x != nil {
+		return x.Peek
+	}
+	return false
 }
 
 // ListActors asks for a page of a shard's actors of the request's type.
@@ -2465,6 +2473,7 @@ type Answer struct {
 	Scan          *journalpb.ScanAnswer  `protobuf:"bytes,105,opt,name=scan,proto3" json:"scan,omitempty"`
 	Held          bool                   `protobuf:"varint,14,opt,name=held,proto3" json:"held,omitempty"`                            // to an Inquiry: the mail is parked
 	ActorOnly     bool                   `protobuf:"varint,15,opt,name=actor_only,json=actorOnly,proto3" json:"actor_only,omitempty"` // see api.Error
+	AgeMs         *uint32                `protobuf:"varint,615,opt,name=age_ms,json=ageMs,proto3,oneof" json:"age_ms,omitempty"`      // see api.Peek; a host before version 14 gives none
 	Next          []byte                 `protobuf:"bytes,20,opt,name=next,proto3" json:"next,omitempty"`                             // where the next page of a list begins
 	Outline       []byte                 `protobuf:"bytes,290,opt,name=outline,proto3" json:"outline,omitempty"`                      // of the values in json, unless its hash is the request's reader_outline
 	unknownFields protoimpl.UnknownFields
@@ -2669,6 +2678,13 @@ func (x *Answer) GetActorOnly() bool {
 	return false
 }
 
+func (x *Answer) GetAgeMs() uint32 {
+	if x != nil && x.AgeMs != nil {
+		return *x.AgeMs
+	}
+	return 0
+}
+
 func (x *Answer) GetNext() []byte {
 	if x != nil {
 		return x.Next
@@ -2807,10 +2823,11 @@ const file_internal_gateway_router_routerpb_router_proto_rawDesc = "" +
 	"\aEndCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05reply\x18\x02 \x01(\fR\x05reply\x12\x18\n" +
-	"\arefusal\x18\x03 \x01(\tR\arefusal\":\n" +
+	"\arefusal\x18\x03 \x01(\tR\arefusal\"O\n" +
 	"\x05Await\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x15\n" +
-	"\x06ago_ms\x18\x02 \x01(\rR\x05agoMs\"6\n" +
+	"\x06ago_ms\x18\x02 \x01(\rR\x05agoMs\x12\x13\n" +
+	"\x04peek\x18\xe7\x04 \x01(\bR\x04peek\"6\n" +
 	"\n" +
 	"ListActors\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\fR\x04from\x12\x14\n" +
@@ -2878,7 +2895,7 @@ const file_internal_gateway_router_routerpb_router_proto_rawDesc = "" +
 	"\x02to\x18\x01 \x01(\x06R\x02to\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\fR\arequest\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\"\xea\x06\n" +
+	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\"\x92\a\n" +
 	"\x06Answer\x122\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x18.keelhaul.router.OutcomeR\aoutcome\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\tR\x04code\x12\x16\n" +
@@ -2905,10 +2922,12 @@ const file_internal_gateway_router_routerpb_router_proto_rawDesc = "" +
 	"\x04scan\x18i \x01(\v2\x1c.keelhaul.journal.ScanAnswerR\x04scan\x12\x12\n" +
 	"\x04held\x18\x0e \x01(\bR\x04held\x12\x1d\n" +
 	"\n" +
-	"actor_only\x18\x0f \x01(\bR\tactorOnly\x12\x12\n" +
+	"actor_only\x18\x0f \x01(\bR\tactorOnly\x12\x1b\n" +
+	"\x06age_ms\x18\xe7\x04 \x01(\rH\x01R\x05ageMs\x88\x01\x01\x12\x12\n" +
 	"\x04next\x18\x14 \x01(\fR\x04next\x12\x19\n" +
 	"\aoutline\x18\xa2\x02 \x01(\fR\aoutlineB\x10\n" +
-	"\x0e_first_refusal*8\n" +
+	"\x0e_first_refusalB\t\n" +
+	"\a_age_ms*8\n" +
 	"\aOutcome\x12\f\n" +
 	"\bNOT_HOST\x10\x00\x12\b\n" +
 	"\x04LOST\x10\x01\x12\b\n" +

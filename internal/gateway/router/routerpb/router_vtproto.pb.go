@@ -1597,6 +1597,18 @@ func (m *Await) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Peek {
+		i--
+		if m.Peek {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x26
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.AgoMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AgoMs))
 		i--
@@ -2306,6 +2318,13 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AgeMs != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.AgeMs))
+		i--
+		dAtA[i] = 0x26
+		i--
+		dAtA[i] = 0xb8
 	}
 	if len(m.Outline) > 0 {
 		i -= len(m.Outline)
@@ -3243,6 +3262,9 @@ func (m *Await) SizeVT() (n int) {
 	if m.AgoMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AgoMs))
 	}
+	if m.Peek {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3622,6 +3644,9 @@ func (m *Answer) SizeVT() (n int) {
 	l = len(m.Outline)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AgeMs != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.AgeMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7133,6 +7158,26 @@ func (m *Await) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 615:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Peek", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Peek = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9548,6 +9593,26 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 				m.Outline = []byte{}
 			}
 			iNdEx = postIndex
+		case 615:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AgeMs", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AgeMs = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

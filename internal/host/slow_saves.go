@@ -1,0 +1,102 @@
+package host
+
+import (
+	"hash/maphash"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/base/ident"
+)
+
+const (
+	// promptSave is how long a turn may take, from its beginning to its commit, and count as saved when it began.
+	promptSave = 50 * time.Millisecond
+
+	// A shard knows its latest slow turns one by one. Earlier ones share a span with those that were saved about then.
+	maxSlowTurns, maxSlowSpans = 128, 512
+	slowSpanWidth              = 100 * time.Millisecond
+)
+
+// slowSaves says when a shard's turns were saved, which a watch that starts in the past goes by. The history
+// has only when each began, and a slow handler or disk can put seconds between the two.
+//
+// What it has had to blur errs on the late side, so that a watch skips no turn.
+type slowSaves struct {
+	mu    sync.Mutex
+	turns []slowTurn // in the order of their commits
+	spans []slowSpan // likewise, and all before those
+}
+
+type slowTurn struct {
+	actor    uint64 // its hash, since its key may hold on to a request
+	position ident.Position
+	slowSpan
+}
+
+var slowTurnSeed = maphash.MakeSeed()
+
+func hashOfActor(a ident.Actor) uint64 { return maphash.Comparable(slowTurnSeed, a) }
+
+// slowSpan is from the beginning of some turns until all were saved, on the session's clock.
+type slowSpan struct{ began, saved time.Duration }
+
+func (s slowSpan) with(later slowSpan) slowSpan {
+	return slowSpan{min(s.began, later.began), later.saved}
+}
+
+// note takes the writes of a commit that has just ended, in a session that began then.
+func (s *slowSaves) note(writes []*pendingWrite, since time.Time) {
+	now := time.Since(since)
+	for _, w := range writes {
+		if w.saved != nil || w.job.began.IsZero() { // an aside, or a skip
+			continue
+		}
+		if began := w.job.began.Sub(since); now-began > promptSave {
+			s.add(slowTurn{hashOfActor(w.job.to.actor), w.position, slowSpan{began, now}})
+		}
+	}
+}
+
+func (s *slowSaves) add(turn slowTurn) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.turns) == maxSlowTurns {
+		for _, old := range s.turns[:maxSlowTurns/2] {
+			s.blur(old.slowSpan)
+		}
+		s.turns = slices.Delete(s.turns, 0, maxSlowTurns/2)
+	}
+	s.turns = append(s.turns, turn)
+}
+
+func (s *slowSaves) blur(span slowSpan) {
+	if last := len(s.spans) - 1; last >= 0 && s.spans[last].saved/slowSpanWidth == span.saved/slowSpanWidth {
+		s.spans[last] = s.spans[last].with(span)
+		return
+	}
+	if len(s.spans) == maxSlowSpans {
+		s.spans[1] = s.spans[0].with(s.spans[1])
+		s.spans = slices.Delete(s.spans, 0, 1)
+	}
+	s.spans = append(s.spans, span)
+}
+
+// savedAt is for a turn that has been noted.
+func (s *slowSaves) savedAt(a ident.Actor, position ident.Position, began time.Duration) time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	actor := hashOfActor(a)
+	for _, turn := range s.turns {
+		if turn.actor == actor && turn.position == position {
+			return turn.saved
+		}
+	}
+	saved := began
+	for _, span := range s.spans {
+		if span.began <= began+time.Millisecond { // the history's times are rounded down
+			saved = max(saved, span.saved)
+		}
+	}
+	return saved
+}
