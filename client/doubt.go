@@ -14,8 +14,8 @@ import (
 // a saved turn ends the doubt. A rejection does not, since the copy may meet another
 // token, program or state than the attempt that was rejected.
 //
-// A handler that fails may do so for ever, as may one that is too old for its actor, so there the cluster helps. Each request has
-// a number, and one with a message in doubt asks that a failure bar the earlier copies; see [api.Attempt].
+// A handler may fail for ever, or be too old for its actor, and a body may never fit. So there the cluster helps. Each
+// request has a number, and one with a message in doubt asks that a failure bar the earlier copies; see [api.Attempt].
 //
 // After any other rejection, the message can neither leave its line nor be sent in a loop, for it
 // may be rejected for ever. So it blocks the line: every caller there gets an error, and
@@ -35,8 +35,12 @@ func (b *backlog) reject(k *call, rejection *api.Error, out *results) {
 			k.doubts.note(k.messageID(), k.doubtSince, true)
 		}
 	}
-	k.kept = k.kept && rejection.Code == api.CodeUnauthenticated // which alone is no verdict on the message
-	k.answer(Ack{}, k.failure(rejection), out)
+	if judgesMessage(rejection.Code) {
+		k.kept = false
+		k.answer(Ack{}, k.failure(rejection), out)
+	} else {
+		k.fail(rejection, out)
+	}
 	switch {
 	case k.droppable():
 		l.failures = 0
@@ -47,6 +51,17 @@ func (b *backlog) reject(k *call, rejection *api.Error, out *results) {
 		l.cursor = l.head
 		l.failures = max(l.failures, 1)
 	}
+}
+
+// judgesMessage reports whether a rejection is a verdict on the message, and not on who sent it, or where to.
+// Only that takes away the place of one whose caller has heard [ErrUnknown].
+func judgesMessage(code Code) bool {
+	switch code {
+	case api.CodeInvalid, api.CodeTooLarge, api.CodeUnknownType, api.CodeUnknownMessage,
+		api.CodeNotFound, api.CodeNotYet, api.CodeHandlerFailed, api.CodeConflict, api.CodeExpired:
+		return true
+	}
+	return false
 }
 
 // wantsSettled reports whether a call's next attempt asks that its failure end the doubt. That costs the host
@@ -94,6 +109,9 @@ func doubtAges(calls []*call) string {
 			ages = append(ages, strconv.FormatInt(int64(age/time.Second), 10))
 		}
 	}
+	if len(ages) == 1 && len(calls) > 1 { // which alone would speak for all
+		ages = append(ages, "0")
+	}
 	return strings.Join(ages, ",")
 }
 
@@ -102,10 +120,10 @@ func (b *backlog) block(l *line, rejection *api.Error, out *results) {
 	var blocked error = &BlockedError{ID: l.head.ID, Rejection: rejection}
 	for k := l.tail; k != l.head; {
 		prev, cause := k.prev, blocked
-		if k.ID == l.head.ID || rejection.Code == api.CodeUnauthenticated {
+		if k.ID == l.head.ID || rejection.Code == api.CodeUnauthenticated || rejection.Code == api.CodeWrongCluster {
 			cause = rejection // it would have got the same
 		}
-		if k.answer(Ack{}, k.failure(cause), out); k.droppable() {
+		if k.fail(cause, out); k.droppable() {
 			b.settle(k, Ack{}, nil, out)
 		}
 		k = prev

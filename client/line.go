@@ -73,6 +73,19 @@ func (k *call) failure(cause error) error {
 
 func (k *call) inDoubt() bool { return k.inFlight || k.uncertain || k.kept }
 
+// fail answers a call whose message the cluster has not judged. If its caller hears [ErrUnknown], the message keeps its place.
+func (k *call) fail(cause error, out *results) {
+	switch {
+	case k.done == nil:
+		return
+	case k.repeat:
+		keep(k.ID, k)
+	case k.inDoubt():
+		k.kept = true
+	}
+	k.answer(Ack{}, k.failure(cause), out)
+}
+
 // answer adds a result for the caller, unless that has had one.
 func (k *call) answer(ack Ack, err error, out *results) {
 	if k.done != nil {
@@ -235,12 +248,7 @@ func (d *dispatcher) abandon(k *call, cause error) {
 	var out results
 	d.lock()
 	if l := k.line; l != nil {
-		if k.repeat {
-			keep(k.ID, k)
-		} else if k.inFlight {
-			k.kept = true
-		}
-		if k.answer(Ack{}, k.failure(cause), &out); k.droppable() {
+		if k.fail(cause, &out); k.droppable() {
 			d.backlog.settle(k, Ack{}, nil, &out)
 			d.wake(l)
 		}

@@ -23,6 +23,9 @@ const (
 //
 // Each is told once, in place of a run. That is true of the attempt that gets it, which is not
 // applied either, and the attempt after that runs the handler again.
+//
+// "Not yet" is kept likewise. But a caller who has heard that may have sent what the message waits for,
+// so it is told only to one who has not.
 type failureCache struct {
 	any    atomic.Bool
 	mu     sync.Mutex
@@ -37,15 +40,17 @@ type failureKey struct {
 }
 
 type lateFailure struct {
-	err *api.Error
-	at  time.Time
+	err     *api.Error
+	at      time.Time
+	unheard bool // its caller's time had run out
 }
 
 // keep remembers a client's failure if its run has left the caller less time than it took. When
 // there are too many it keeps the old ones, or each might be gone before its caller came back.
 func (c *failureCache) keep(a ident.Actor, j *job, failure *api.Error) {
 	now := time.Now()
-	if failure.Code != api.CodeHandlerFailed || j.began.IsZero() || j.batch.Deadline.Sub(now) >= now.Sub(j.began) {
+	ofHandler := failure.Code == api.CodeHandlerFailed || failure.Code == api.CodeNotYet
+	if !ofHandler || j.began.IsZero() || j.batch.Deadline.Sub(now) >= now.Sub(j.began) {
 		return
 	}
 	c.mu.Lock()
@@ -57,7 +62,7 @@ func (c *failureCache) keep(a ident.Actor, j *job, failure *api.Error) {
 	if len(c.by) < maxCachedFailures {
 		// The key must not hold on to the request that its strings are part of.
 		a.Key = strings.Clone(a.Key)
-		c.by[failureKey{a, strings.Clone(j.id), j.fingerprint()}] = lateFailure{failure, now}
+		c.by[failureKey{a, strings.Clone(j.id), j.fingerprint()}] = lateFailure{failure, now, now.After(j.batch.Deadline)}
 		c.latest = now
 		c.any.Store(true)
 	}
@@ -79,6 +84,8 @@ func (c *failureCache) take(a ident.Actor, j *job) *api.Error {
 	c.any.Store(len(c.by) > 0)
 	if !ok || time.Since(f.at) > cachedFailureLife {
 		return nil
+	} else if f.err.Code == api.CodeNotYet && !f.unheard && !j.send.Attempt.Settle { // which only one in doubt asks
+		return nil
 	}
 	return f.err
 }
@@ -99,9 +106,14 @@ func (a *activation) retell(j *job) (answered bool) {
 	if j.kind != sendJob {
 		return false
 	}
-	if failure := a.shard.failures.take(a.actor, j); failure != nil {
+	failure := a.shard.failures.take(a.actor, j)
+	switch {
+	case failure == nil:
+		return false
+	case failure.Code == api.CodeNotYet:
+		a.tellNotYet(j, failure)
+	default:
 		a.tellFailure(j, failure)
-		return true
 	}
-	return false
+	return true
 }

@@ -27,6 +27,20 @@ func (a *activation) tellNotYet(j *job, notYet *api.Error) {
 	}
 }
 
+// tellInvalid answers a client whose body does not fit. It will never fit this program, so no retry could end a doubt
+// about it, and its sender may ask for a bar. The caller must be the worker.
+func (a *activation) tellInvalid(j *job, invalid *api.Error) {
+	a.dropOut(j)
+	switch {
+	case !j.send.Attempt.Settle:
+		a.answerWhenConfirmed(j, invalid) // a successor that runs another release may have applied this very id
+	case a.shard.room() < ident.RoomSpent:
+		a.settleFailure(j, invalid)
+	default:
+		a.shard.answer(j, api.Ack{}, errNoRoom)
+	}
+}
+
 // turnBack answers a job at once if the message that it must wait for has just dropped out, and reports whether it did.
 func (a *activation) turnBack(j *job, missing string) bool {
 	if !a.shard.dropouts.has(a.actor, missing) {

@@ -9,6 +9,27 @@ var _ = guard([]safeguard{
 		unseen: "a copy must outlast its retries in a paused node, and then not be rejected as they were",
 	},
 	{
+		name: "only a verdict on a message takes its place",
+		file: "client/doubt.go",
+		find: "judgesMessage(rejection.Code)", put: "BROKEN || judgesMessage(rejection.Code)",
+		pkg: "test/clients", test: "TestCasesOfDoubt",
+		unseen: "it has no tokens",
+	},
+	{
+		name: "a body that does not fit bars its copies",
+		file: "internal/host/not_yet.go",
+		find: "case !j.send.Attempt.Settle:", put: "case BROKEN || !j.send.Attempt.Settle:",
+		pkg: "test/clients", test: "TestCasesOfDoubt",
+		unseen: "no load has a bad body in doubt",
+	},
+	{
+		name: "looking back goes by when a turn was saved",
+		file: "internal/host/slow_saves.go",
+		find: "now-began > promptSave", put: "now-began > promptSave && !BROKEN",
+		pkg: "internal/host", test: "TestLookingBackCountsOnlyTurnsThatWereSaved",
+		unseen: "no simulated watch asks late",
+	},
+	{
 		name: "a repeat shares the doubt of its message",
 		file: "client/line.go",
 		find: "|| k.repeat {", put: "|| !BROKEN && k.repeat {",

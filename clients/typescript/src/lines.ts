@@ -3,7 +3,8 @@
 // That is not enough once a caller has stopped waiting. A paused node may hold a copy of the message, and apply it
 // after its successors when it wakes. So a message in doubt stays at the head of its actor's line, and the next send
 // to that actor settles it first. A rejection does not settle it: the delayed copy may meet another token, program or
-// state than the attempt that was rejected. Only where the handler fails does the cluster bar that copy, if asked to.
+// state than the attempt that was rejected. Only where the handler fails or the body does not fit does the cluster bar
+// that copy, if asked to.
 //
 // The id of a message with ForgetID expires, and a repeat would then be applied again. So each attempt says how old its
 // doubt is. The cluster answers "expired" if that is too old, and the message is then given up. The age belongs to
@@ -22,6 +23,11 @@ import { type ActorRequest, atDeadline, type Limit, type Nodes } from "./nodes.j
 
 // These speak for every attempt with the id, and not only for the last.
 const final = ["refused", "id_reused", "id_unverified"];
+// These judge the message, and not who sent it, or where to. Only they take away the place of one that has got Unknown.
+const verdicts = [
+  ...final,
+  ...["invalid", "too_large", "unknown_type", "unknown_message", "not_found", "not_yet", "handler_failed", "conflict", "expired"],
+];
 const maxDoubtStarts = 2 ** 16;
 
 /** The request that carries a message. */
@@ -256,11 +262,8 @@ export class Lines {
       try {
         await this.#settle(line, doubt, limit);
       } catch (error) {
-        // With a bad token, this message would have got the same.
-        if (!(error instanceof Problem) || error.code === "unauthenticated") {
-          line.doubt = doubt;
-          throw error;
-        }
+        // With a bad token, or at another cluster, this message would have got the same.
+        if (!(error instanceof Problem) || error.code === "unauthenticated" || error.code === "wrong_cluster") throw error;
         if (line.doubt) throw new Blocked(doubt.id, error);
       }
     }
@@ -377,9 +380,10 @@ export class Lines {
       request.uncertain = false;
       return ack;
     } catch (error) {
-      if (error instanceof Problem && final.includes(error.code)) request.uncertain = request.repeat = false;
-      if (!(error instanceof Problem)) request.uncertain ||= request.repeat || line.kept?.has(request.id);
-      expired = error instanceof Problem && error.code === "expired";
+      const code = error instanceof Problem ? error.code : "";
+      if (final.includes(code)) request.uncertain = request.repeat = false;
+      if (!verdicts.includes(code)) request.uncertain ||= request.repeat || line.kept?.has(request.id);
+      expired = code === "expired";
       request.repeat ||= expired; // it may be applied, even if not by this call
       throw error;
     } finally {

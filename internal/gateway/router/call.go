@@ -208,7 +208,7 @@ func (c *call) fail(err *api.Error) { c.finish(final(err)) }
 // finish answers the caller. "Not applied" is a promise, which one try cannot
 // make for an earlier one that may still be on its way.
 func (c *call) finish(a *pb.Answer) {
-	denies, advice := speaksOfOneTry(api.Code(a.Code)), "the message may or may not be applied; retry with the same id"
+	denies, advice := speaksOfOneTry(c.request, api.Code(a.Code)), "the message may or may not be applied; retry with the same id"
 	if isOrder(c.request) {
 		denies, advice = a.Code != "", "the order may or may not have been carried out; see the actor's history"
 	}
@@ -226,9 +226,12 @@ func isOrder(request *pb.Request) bool {
 
 // speaksOfOneTry reports whether a code says "not applied" of this try alone. All do,
 // but those that rest on a saved turn: a later host may have more room, another state
-// or a newer program, and the earlier try may reach it.
-func speaksOfOneTry(code api.Code) bool {
-	return code != "" && code != api.CodeNotFound && !code.Spent() && !code.Uncertain()
+// or a newer program, and the earlier try may reach it. Only a read's "not found" is an answer.
+func speaksOfOneTry(request *pb.Request, code api.Code) bool {
+	if code == api.CodeNotFound {
+		return request.GetSend() != nil
+	}
+	return code != "" && !code.Spent() && !code.Uncertain()
 }
 
 func final(err *api.Error) *pb.Answer {

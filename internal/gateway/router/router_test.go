@@ -58,6 +58,18 @@ func TestNotAppliedIsNeverSaidAfterADoubtfulTry(t *testing.T) {
 	}
 }
 
+// The lost try may yet find that the actor has got a state.
+func TestSendIsNotToldThatItsActorHasNoStateAfterALostTry(t *testing.T) {
+	request := &pb.Request{Work: &pb.Request_Send{Send: &pb.Send{IfState: true}}}
+	for doubtful, want := range map[bool]api.Code{false: api.CodeNotFound, true: api.CodeUnavailable} {
+		var got api.Code
+		c := &call{request: request, doubtful: doubtful, done: func(a *pb.Answer) { got = api.Code(a.Code) }}
+		if c.fail(api.Errorf(api.CodeNotFound, "no state")); got != want {
+			t.Errorf("with a lost try (%v) it got %s, want %s", doubtful, got, want)
+		}
+	}
+}
+
 func TestAnOrderThatMayHaveBeenCarriedOutIsNotRefused(t *testing.T) {
 	for name, request := range map[string]*pb.Request{
 		"skip":   {Work: &pb.Request_Parked{Parked: &pb.Parked{Action: pb.Parked_SKIP}}},

@@ -86,7 +86,7 @@ class Request:
     entry: bytes = b""  # that send, as a batch would hold it
     uncertain: bool = False  # an attempt may have been applied, or may yet be
     undeniable: bool = False  # "not applied" may be untrue anyway, as when it repeats an id that is unsettled
-    settle: bool = False  # it goes alone, and if its handler fails the cluster is to bar its earlier attempts
+    settle: bool = False  # it goes alone, and if it gets no turn the cluster is to bar its earlier attempts
     abandoned: bool = False  # its caller has gone, so it is sent only to end the doubt
     began: Moment | None = None  # the attempt that left it in doubt
     repeats: Moment | None = None  # since when an earlier call with its id may have been applied

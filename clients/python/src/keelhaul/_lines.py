@@ -3,8 +3,8 @@
 That is not enough once a caller has stopped waiting. A paused node may hold a copy of the message, and apply
 it after its successors when it wakes. So a message in doubt stays at the head of its actor's line, and the
 next send to that actor settles it first. A rejection does not settle it: the delayed copy may meet another
-token, program or state than the attempt that was rejected. Only where the handler fails does the cluster
-bar that copy, if it is asked to.
+token, program or state than the attempt that was rejected. Only where the handler fails or the body does not fit
+does the cluster bar that copy, if it is asked to.
 
 The id of a message with ForgetID expires, and a repeat would then be applied again. So each attempt says how old
 its doubt is. The cluster answers "expired" if that is too old, and the message is then given up. The age belongs
@@ -35,6 +35,18 @@ from ._nodes import Nodes
 
 # These speak for every attempt with the id, and not only for the last.
 FINAL = {"refused", "id_reused", "id_unverified"}
+# These judge the message, and not who sent it, or where to. Only they take away the place of one that has got Unknown.
+VERDICTS = FINAL | {
+    "invalid",
+    "too_large",
+    "unknown_type",
+    "unknown_message",
+    "not_found",
+    "not_yet",
+    "handler_failed",
+    "conflict",
+    "expired",
+}
 MAX_DOUBT_STARTS = 1 << 16
 
 Joined = Callable[[], None]  # says that a message has its place in its actor's line
@@ -261,8 +273,7 @@ class Lines:
             try:
                 self._settle(actor, line, doubt, deadline)
             except Problem as problem:
-                if problem.code == "unauthenticated":  # this message would have got the same
-                    line.doubt = doubt
+                if problem.code in ("unauthenticated", "wrong_cluster"):  # this message would have got the same
                     raise
                 if line.doubt:
                     raise Blocked(doubt.id, problem) from problem
@@ -367,15 +378,15 @@ class Lines:
             ack = self._nodes.document(request, deadline)
             request.uncertain, request.undeniable = False, True  # whatever is raised from here on, it is applied
             return ack
-        except Problem as problem:
-            if problem.code in FINAL:
+        except BaseException as error:
+            code = error.code if isinstance(error, Problem) else ""
+            if code in FINAL:
                 request.uncertain = request.undeniable = False
-            expired = problem.code == "expired"
+            elif code not in VERDICTS:
+                with self._lock(actor):
+                    request.uncertain |= request.undeniable or request.id in line.kept
+            expired = code == "expired"
             request.undeniable |= expired  # it may be applied, even if not by this call
-            raise
-        except BaseException:
-            with self._lock(actor):
-                request.uncertain |= request.undeniable or request.id in line.kept
             raise
         finally:  # on KeyboardInterrupt too
             line.doubt = request if request.uncertain and not expired else None

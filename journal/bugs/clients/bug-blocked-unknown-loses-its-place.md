@@ -1,0 +1,13 @@
+# Messages behind a blocked one heard ErrUnknown, and lost their places
+
+**Found by** an independent tester: `blocked_unknown_loses_its_place`.
+
+**How it showed.** In Go, five such messages were overtaken by the actor's next.
+
+**Cause.** Only a caller's time-out marked a message as kept. A blocked line gave the same error without the mark.
+
+**Fix.** `call.fail` gives the error and sets the mark, for both. See [the decision](../../decisions/617-one-file-of-cases-of-doubt.md).
+
+**Test.** `TestCasesOfDoubt`, on all three clients: "those behind a blocked message keep their places if they hear unknown".
+
+**Cost.** Those messages keep their room until the line opens.
