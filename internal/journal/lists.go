@@ -79,5 +79,5 @@ func (d *Draft) noteRefusal(t *Turn) {
 		Node: r.Node, TimeMs: r.TimeMs, Message: r.Message, Reason: r.Reason,
 		From: r.From, Timer: r.Timer, Service: r.Service, Exchange: r.Exchange,
 	}}
-	d.write(kindRefused, be32(d.actor.s.eraAt(d.actor.s.age())), be64(uint64(t.Position)), codec.Encode(brief), false)
+	d.write(kindRefused, be32(d.actor.s.nextEra()), be64(uint64(t.Position)), codec.Encode(brief), false)
 }

@@ -95,12 +95,6 @@ func (s *tenure) eraLength() time.Duration { return eraLengthOf(s.retention()) }
 // slack allows for the time between a turn and its acknowledgement.
 func (s *tenure) slack() time.Duration { return s.eraLength() / 8 }
 
-// eraAt counts from 1, or from restoredEra since a restore.
-func (s *tenure) eraAt(age time.Duration) uint32 {
-	c := s.calendar.Load()
-	return c.spells.eraAt(c.first, age)
-}
-
 // eras are those that a shard may have rows of.
 type eras struct{ oldest, current uint32 }
 

@@ -35,8 +35,9 @@ type Config struct {
 	DB        disk.Reader // where the log is applied
 	Node      string      // this node's name, for history
 	Retention time.Duration
-	// RetentionNow, unless nil, is what an operator has made of that, which the cluster was founded with.
-	RetentionNow func() time.Duration
+	// RetentionNow, unless nil, is what an operator has made of that, which the cluster was founded with,
+	// and the least that it has been.
+	RetentionNow func() (now, least time.Duration)
 	Keeping      map[string]app.Keeping // by type
 	Queue        *admission.Queue       // paces erasures
 	// Spend, unless nil, reports whether the shard's disks have room for so many bytes of background work just now.

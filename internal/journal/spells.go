@@ -11,8 +11,12 @@ import (
 // An era is a seventh of the retention, so a change of the retention changes how eras are counted. A shard notes each
 // change as a spell: from this age on, eras have this length. No row moves.
 //
-// The era in which a spell begins goes on for a whole new length. So no era is ever shorter than those of the least
-// retention, and the rings, which have room for only so many, never let a row go before that has passed.
+// A spell begins in the era of the shard's last entry, which goes on for a whole new length. So no era is ever shorter
+// than those of the least retention, and the rings, which have room for only so many, never let a row go before that
+// has passed.
+//
+// Time is never counted by a length that may not have held for it. Nothing says when a quiet shard's retention was
+// changed, so its quiet time ends no era. A backup has no spells, so its eras count as the shortest that there can be.
 //
 // The eras before the last spell expire as if they had its length, one with each new era. So a shorter retention frees
 // its room only over that retention, and one that was set by mistake can be taken back. A longer one holds for the turns
@@ -85,16 +89,50 @@ func (c *calendar) present() *pb.Spell {
 // retention is the shard's, which follows the table's with the shard's next entry.
 func (s *tenure) retention() time.Duration { return retentionOf(s.calendar.Load().present()) }
 
+// retentions returns the table's retention, and the least that it has been.
+func (s *tenure) retentions() (now, least time.Duration) {
+	if s.RetentionNow == nil {
+		return s.Retention, s.Retention
+	}
+	return s.RetentionNow()
+}
+
+// nextRetention is the one that the shard's next entry will have.
+func (s *tenure) nextRetention() time.Duration {
+	if s.RetentionNow == nil || !s.mayWrite(api.RetentionVersion) {
+		return s.retention()
+	}
+	now, _ := s.RetentionNow()
+	return now
+}
+
+// eraAt counts from 1, or from restoredEra since a restore.
+func (s *tenure) eraAt(age time.Duration) uint32 {
+	c := s.calendar.Load()
+	if age < startOf(c.first) { // in the backup
+		_, least := s.retentions()
+		return eraIn(&pb.Spell{AgeMs: c.first.AgeMs, Era: c.first.Era, RetentionMs: uint64(least.Milliseconds())}, age)
+	}
+	return c.spells.eraAt(c.first, age)
+}
+
+// nextEra is the least that an entry can have which is proposed from now on, if the retention stays as it is.
+func (s *tenure) nextEra() uint32 {
+	if s.nextRetention() != s.retention() {
+		return s.lastEra()
+	}
+	return s.eraAt(s.age())
+}
+
+func (s *tenure) lastEra() uint32 { return max(s.proposedEras().current, 1) }
+
 // stampSpells has an entry begin a spell, if the retention has been changed. It must come before the entry is given its eras.
 func (s *tenure) stampSpells(e *pb.Entry, age time.Duration) {
-	if s.RetentionNow == nil {
+	wanted, was := s.nextRetention(), s.calendar.Load()
+	if wanted == retentionOf(was.present()) {
 		return
 	}
-	wanted, was := s.RetentionNow(), s.calendar.Load()
-	if wanted == retentionOf(was.present()) || !s.mayWrite(api.RetentionVersion) {
-		return
-	}
-	next := &pb.Spell{AgeMs: uint64(age.Milliseconds()), Era: s.eraAt(age), RetentionMs: uint64(wanted.Milliseconds())}
+	next := &pb.Spell{AgeMs: uint64(age.Milliseconds()), Era: s.lastEra(), RetentionMs: uint64(wanted.Milliseconds())}
 	e.Spells = was.spells.with(next, s.proposedEras().oldest)
 	s.calendar.Store(&calendar{was.first, e.Spells})
 }
@@ -104,10 +142,10 @@ func (s *tenure) oldestEraAt(age time.Duration) uint32 {
 	return eraIn(s.calendar.Load().present(), age-s.retention()-s.slack())
 }
 
-// retentionIsNew reports whether some gateway may yet go by an earlier retention.
+// retentionIsNew reports whether some gateway may go by another retention than the shard's.
 func (s *tenure) retentionIsNew() bool {
 	c := s.calendar.Load()
-	return len(c.spells) > 0 && s.age()-startOf(c.present()) < s.eraLength()
+	return s.nextRetention() != s.retention() || len(c.spells) > 0 && s.age()-startOf(c.present()) < s.eraLength()
 }
 
 func applySpells(meta *pb.Meta, e *pb.Entry) {

@@ -8,4 +8,18 @@ var _ = guard([]safeguard{
 		pkg: "internal/journal", test: "TestChangesOfRetentionLetNoTurnGoEarly",
 		unseen: "only a test of its own changes the retention",
 	},
+	{
+		name: "releases: a quiet time before a new retention ends no era",
+		file: "internal/journal",
+		find: "e.Spells = was.spells.with(next,", put: "if BROKEN { next.Era = s.eraAt(age) }; e.Spells = was.spells.with(next,",
+		pkg: "internal/journal", test: "TestAMistakenRetentionThatIsTakenBackCostsAQuietShardNothing",
+		unseen: "only a test of its own takes a far shorter retention back",
+	},
+	{
+		name: "releases: a backup's eras count by the least retention",
+		file: "internal/journal",
+		find: "if age < startOf(c.first) {", put: "if !BROKEN && age < startOf(c.first) {",
+		pkg: "internal/journal", test: "TestARestoredShardTakesNoTurnForOlderThanItIs",
+		unseen: "only a test of its own restores after a longer retention",
+	},
 })
