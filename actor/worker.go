@@ -177,7 +177,7 @@ func (k *workerType) addStates(t *app.Type, schemas []worker.Schema) error {
 	codec.earlier, codec.present = codec.earlier[:len(schemas)-1], k.present().version
 	t.State, t.Places = codec.present.typ, codec.places()
 	for i := range t.Places {
-		t.Places[i].Readings = k.states[i].readings
+		k.states[i].declare(&t.Places[i])
 	}
 	t.Form, t.DependsOnForm = k.present().shape.Form(), func(app.State) bool { return true }
 	if len(schemas) > 1 {

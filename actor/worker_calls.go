@@ -35,7 +35,7 @@ func (w *workerProgram) provider(number int, d worker.Service) (Provider, error)
 	p.bind = func(service *app.Service, _ *place) {
 		for i := range service.Places {
 			if service.Places[i].Name == "request" {
-				service.Places[i].Readings = requests.readings
+				requests.declare(&service.Places[i])
 			}
 		}
 		service.Reply = func(body []byte) (app.Result, error) { return replies.result(body, shape.Client) }

@@ -72,10 +72,13 @@ func (s *shaped) outline(schema []byte) (*values.Outline, error) {
 	return o, err
 }
 
-// readings is [app.Place.Readings].
-func (s *shaped) readings(schema []byte) map[string]string {
-	written, _ := values.OutlineOf(schema) // nil for a damaged one, which the gate reports
-	return s.shape.Readings(written)
+// declare gives a place what its stored schema does not say.
+func (s *shaped) declare(p *app.Place) {
+	p.Hidden = s.shape.Hidden
+	p.Readings = func(schema []byte) map[string]string {
+		written, _ := values.OutlineOf(schema) // nil for a damaged one, which the gate reports
+		return s.shape.Readings(written)
+	}
 }
 
 // shapedPlace is a [place] whose type is a worker's.
@@ -103,7 +106,7 @@ func newShapedPlace(schema worker.Schema, name, what string) (*shapedPlace, erro
 
 func (p *shapedPlace) listed(name string) app.Place {
 	listed := p.place.listed(name)
-	listed.Readings = p.readings
+	p.declare(&listed)
 	return listed
 }
 

@@ -82,6 +82,14 @@ class Tagged(BaseModel):
         return {"tag": "v1", **write(self)}
 
 
+class Hiding(BaseModel):
+    debt: int = 0
+
+    @pydantic.model_serializer(mode="wrap")
+    def as_it_is(self, write: Any) -> dict[str, Any]:
+        return dict(write(self))
+
+
 class Renaming(Tagged):
     @pydantic.model_validator(mode="before")
     @classmethod
@@ -195,6 +203,7 @@ class Releases(TestCase):
             return model(n=(int, 0), inner=(inner, inner()))
 
         bare, listed, unique = model(n=(int, 0)), model(fees=(list[int], [])), model(fees=(set[int], set()))
+        dropped = (kh.Dropped, None)
         cases: list[tuple[list[Any], str]] = [
             ([unique, listed], "read as a set, and this release would read it as a list"),
             ([listed, unique], "read as a list, and this release would read it as a set"),
@@ -203,6 +212,9 @@ class Releases(TestCase):
             ([bare, holding(model(a=(list[int], [1]))), holding(model(a=(list[int], [1, 2])))], "of 1 items"),
             ([bare, holding(model(a=(int, 1))), holding(model(a=(int, 1), b=(int, 2)))], ""),
             ([bare, model(n=(int, 0), m=(int, 5)), model(n=(int, 0), m=(float, 5.0))], ""),
+            ([model(a=(list[Tagged], [])), model(a=(list[Hiding], []))], r'"a\[\].cents" is not in this release'),
+            ([model(a=(list[Tagged], []), b=(Tagged | None, None)), model(a=dropped, b=(Tagged | None, None))], ""),
+            ([Tagged, pydantic.create_model("More", __base__=Tagged, more=(int, 0)), Tagged], ""),
         ]
         for (first, *later, last), why in cases:
             with self.subTest(why), kh.World(kh.Actor("a", first)) as w:

@@ -99,6 +99,9 @@ type Place struct {
 	// Readings is set for a worker's type. It says what that makes of the values of some schema, beyond what the
 	// schemas say, in words and by path. The caller may keep the map.
 	Readings func(schema []byte) map[string]string
+	// Hidden has the sorted paths of the fields that a worker's type has within its dictionaries or any JSON.
+	// One that ends in a dot is of a field that it drops, with all within that.
+	Hidden []string
 	// NoOldValues, if not nil, says what the program must declare before any value from before cluster version 11 is read here.
 	NoOldValues error
 }

@@ -66,6 +66,8 @@ func (r Record) informed(e, own Entry) (_ Entry, changed bool) {
 		return e, false
 	}
 	e, changed = withReadings(e, own)
+	e, hides := withHidden(e, own)
+	changed = changed || hides
 	if e.Unmarked == nil {
 		e.Unmarked = own.codec.Unmarked(e.Schema)
 		changed = changed || e.Unmarked != nil
@@ -93,7 +95,7 @@ func (r Record) misreadings(recorded, own Entry) []values.Misfit {
 		misfits = append(misfits, values.Misfit{Refused: true, Why: "has an actor.Convert that may have given stored fields another meaning, and the backup does not say whether its cluster had deleted that: " +
 			"restore under a release that has the Convert, and if it changes no meaning, actor.SameMeaning"})
 	}
-	return slices.Concat(misfits, r.refoldings(recorded, own), otherReadings(recorded, own))
+	return slices.Concat(misfits, r.refoldings(recorded, own), otherReadings(recorded, own), r.lostHidden(recorded, own))
 }
 
 // refoldings refuses a release that would begin to convert the values from before a recorded entry's fold.

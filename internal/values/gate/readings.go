@@ -12,7 +12,7 @@ import (
 // be read as a set. If a release changed that, values would change with no turn, and no read could notice. So the first
 // reading of each path is recorded beside the schema of those values, and holds until that is retired.
 
-// ReadingsVersion is the cluster version from which a cluster's record has [Entry.Readings].
+// ReadingsVersion is the cluster version from which a cluster's record has [Entry.Readings] and [Entry.Hidden].
 const ReadingsVersion = 14
 
 // readingsOf is [app.Place.Readings] for a recorded entry of the same place.
@@ -51,7 +51,7 @@ func otherReadings(recorded, own Entry) (misfits []values.Misfit) {
 func (r Release) withoutReadings() Release {
 	r = slices.Clone(r)
 	for i := range r {
-		r[i].readings = nil
+		r[i].readings, r[i].hidden = nil, nil
 	}
 	return r
 }

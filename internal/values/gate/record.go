@@ -64,11 +64,14 @@ type Entry struct {
 	Unmarked []string `json:"unmarked,omitzero"`
 	// Readings is how workers have read its values: see readings.go.
 	Readings map[string]string `json:"readings,omitempty"`
+	// Hidden has each [app.Place.Hidden] that it has been written with: see hidden.go.
+	Hidden [][]string `json:"hidden,omitempty"`
 
 	// These are as in app.Place, and only in a [Release].
 	codec       *values.Codec
 	judge, fits func(value []byte) error
 	readings    func(schema []byte) map[string]string
+	hidden      []string
 	// clients has the forms of a message that clients may send, and of its reply.
 	clients []ClientForm
 }

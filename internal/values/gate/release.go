@@ -60,7 +60,7 @@ func ReleaseOf(types app.Registry, services app.Services, build string) (r Relea
 
 func entryOf(place Place, p app.Place, build string) Entry {
 	codec := p.Codec.(*values.Codec)
-	e := Entry{Place: place, ReadOnly: !p.Written, Build: build, Schema: p.Schema, Leaves: codec.LeafTypes(), codec: codec, judge: p.Judge, fits: p.Fits, readings: p.Readings}
+	e := Entry{Place: place, ReadOnly: !p.Written, Build: build, Schema: p.Schema, Leaves: codec.LeafTypes(), codec: codec, judge: p.Judge, fits: p.Fits, readings: p.Readings, hidden: p.Hidden}
 	if p.Written {
 		e.Unmarked = codec.Unmarked(p.Schema)[:0:0] // it marks all that it writes itself
 	}

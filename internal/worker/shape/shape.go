@@ -43,6 +43,8 @@ const (
 // Shape is what a schema says of a value.
 type Shape struct {
 	Type reflect.Type
+	// Hidden is set only for a whole type, and is as in app.Place.
+	Hidden []string
 
 	kind   kind
 	elem   *Shape
@@ -74,12 +76,19 @@ const maxNodes = 10_000
 // Parse names the value in its errors.
 func Parse(schema []byte, name string) (*Shape, error) {
 	var root struct {
-		Defs map[string]jsontext.Value `json:"$defs"`
+		Defs   map[string]jsontext.Value `json:"$defs"`
+		Hidden []string                  `json:"x-hidden"`
 	}
 	if err := json.Unmarshal(schema, &root); err != nil {
 		return nil, fmt.Errorf("%s has no JSON Schema: %w", name, err)
 	}
-	return (&parser{defs: root.Defs}).parse(schema, name)
+	s, err := (&parser{defs: root.Defs}).parse(schema, name)
+	if err != nil {
+		return nil, err
+	}
+	whole := *s // which may be shared
+	whole.Hidden = root.Hidden
+	return &whole, nil
 }
 
 type parser struct {

@@ -105,6 +105,7 @@ addRelease("euros", { owed: whole, currency: z.string().default("EUR") });
 addRelease("dollars", { owed: whole, currency: z.string().default("USD") });
 addRelease("tidy", { owed: whole }); // zod has no serializers
 addRelease("tidy_points", { owed: whole, points: whole });
+addRelease("tidy_debt", { debt: whole, points: whole });
 addRelease("bare", { owed: whole });
 addRelease("rate", { owed: whole, rate });
 addRelease("dropped", { owed: whole, rate: kh.dropped });

@@ -10,6 +10,7 @@ from collections import OrderedDict, defaultdict, deque
 from collections.abc import Iterator
 from contextlib import suppress
 from typing import Annotated, Any, Generic, TypeVar
+from warnings import catch_warnings, simplefilter
 
 from pydantic import PydanticUserError, TypeAdapter, ValidationError, WithJsonSchema
 from pydantic.json_schema import GenerateJsonSchema, NoDefault
@@ -18,6 +19,7 @@ from pydantic_core import PydanticSerializationError, core_schema, from_json, to
 from . import _nanoseconds
 from ._compare import Comparison
 from ._errors import DeclarationError
+from ._hidden import hidden_fields
 from ._layout import Layout, schemas_in
 from ._losses import changes, check_numbers, has, has_any_json, loss
 from ._order import sort_defaults, sorter
@@ -50,6 +52,11 @@ class Codec(Generic[T]):
         self._has_times = any(part["type"] in ("datetime", "time") for part in parts)
         self._has_any_json = has_any_json(self.schema)
         self._may_hide_fields = self._has_any_json or any("serialization" in part for part in parts)
+        if self._may_hide_fields:
+            with suppress(PydanticUserError), catch_warnings():  # a validator need not say what it takes
+                simplefilter("ignore")
+                if hidden := hidden_fields(self.schema, adapter.json_schema(by_alias=True)):
+                    self.schema["x-hidden"] = hidden
 
     def receive(self, text: bytes) -> T:
         """Reads what somebody else has written, such as a client's body. Its types say what the program makes of it."""
