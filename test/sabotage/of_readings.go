@@ -23,6 +23,6 @@ var _ = guard([]safeguard{
 		name: "only a reader is told why a handler failed",
 		file: "internal/gateway",
 		find: "if e.Code == api.CodeHandlerFailed && !x.grant", put: "if !BROKEN && e.Code == api.CodeHandlerFailed && !x.grant",
-		test: "TestOnlyAReaderIsToldWhyAHandlerFailed", unseen: "its tokens may all read",
+		test: "TestOnlyAReaderIsToldWhyAHandlerFailed", unseen: "it has no tokens",
 	},
 })
