@@ -70,8 +70,8 @@ func (d deadline) applyTo(call *app.Call, now time.Time, _ *effects) {
 // Retry is the [CallOption] that says how a call is tried again after an error.
 type Retry struct {
 	// Attempts is how many may fail before the sequel gets [Unanswered] with [ErrGaveUp]; any number if zero.
-	// One that a failover cuts short is not counted, so even with 1 the service may see the key again.
-	// Nor is one that never enters the provider, as on a host that cannot read the request.
+	// One that a failover or another call's crash cuts short is not counted, so even with 1 the service may see
+	// the key again. Nor is one that never enters the provider, as on a host that cannot read the request.
 	Attempts int
 	// The wait after an attempt doubles from FirstWait to LongestWait, and is then cut by up to half, at random.
 	// They are 0.2 s and 10 s if zero, and at most a year.

@@ -42,6 +42,7 @@ type sentStep struct {
 	of       *workerType
 	handler  *workerHandler
 	identity app.Identity
+	timeless []byte // the part of its line between the time and the occasion
 }
 
 func fail(s *app.Step, err error) {
@@ -69,6 +70,9 @@ func (w *workerProgram) Work(steps []*app.Step) {
 	}
 	reader := &itemReader{of: sent[0].of, handler: sent[0].handler, below: steps[0].In.Rows}
 	request.Read = reader.read
+	if steps[0].Redate != nil {
+		request.Redate = func(n int) []byte { return redate(sent[:n]) }
+	}
 	answers, err := w.runner.Run(request)
 	if err != nil {
 		fail(steps[0], err)
@@ -86,13 +90,30 @@ func (w *workerProgram) Work(steps []*app.Step) {
 	}
 }
 
+// redate is a [worker.Request]'s Redate. It reads no body or state again, since the pool is locked meanwhile.
+func redate(sent []sentStep) (lines []byte) {
+	if !sent[0].Redate() {
+		return nil
+	}
+	for _, s := range sent {
+		lines, _ = s.appendOccasion(append(s.appendHead(lines), s.timeless...)) // only its time is new, so it cannot fail
+		lines = append(lines, '\n')
+	}
+	return lines
+}
+
+// appendHead begins a line, as far as its time.
+func (s *sentStep) appendHead(b []byte) []byte {
+	b = strconv.AppendInt(append(b, "t\t"...), int64(s.handler.number), 10)
+	return strconv.AppendInt(append(b, '\t'), s.In.Now.UnixMicro(), 10)
+}
+
 // appendLine fails if the node can tell that the step would.
 func (s *sentStep) appendLine(b []byte) (_ []byte, err error) {
 	in := &s.In
-	b = append(b, 't')
-	for _, n := range [...]int64{int64(s.handler.number), in.Now.UnixMicro(), int64(in.Position)} {
-		b = strconv.AppendInt(append(b, '\t'), n, 10)
-	}
+	b = s.appendHead(b)
+	head := len(b)
+	b = strconv.AppendInt(append(b, '\t'), int64(in.Position), 10)
 	if b, err = jsontext.AppendQuote(append(b, '\t'), in.Actor.Key); err != nil {
 		return nil, err
 	}
@@ -111,7 +132,9 @@ func (s *sentStep) appendLine(b []byte) (_ []byte, err error) {
 	} else if b, err = s.of.appendStateFields(b, in.State); err != nil {
 		return nil, err
 	}
-	if b, err = s.appendOccasion(append(b, '\t')); err != nil {
+	b = append(b, '\t')
+	s.timeless = b[head:]
+	if b, err = s.appendOccasion(b); err != nil {
 		return nil, err
 	}
 	return append(b, '\n'), nil

@@ -63,18 +63,17 @@ func (a *activation) runAhead(j *job, in *app.Input) *app.Step {
 	l.clock = clockReading{}
 	l.mu.Unlock()
 
-	if now := a.shard.timeOf(j); now.After(j.now) { // a timer stays due if the clock has stepped back
-		j.setTime(in, now)
-	}
 	own.In = *in
-	now := in.Now
-	if j.timer != "" {
-		now, _ = a.shard.Time()
-	}
-	for _, s := range t.steps[1:] {
-		s.In.Now, s.In.AfterLoss = now, in.AfterLoss
+	t.date(a.shard, j)
+	own.Redate = func() bool {
+		stale := time.Since(t.dated) > tripTime
+		if stale {
+			t.date(a.shard, j)
+		}
+		return stale
 	}
 	remote.Work(t.steps)
+	in.Now, in.Beat = own.In.Now, own.In.Beat
 
 	if waits {
 		l.mu.Lock()
@@ -91,6 +90,23 @@ type trip struct {
 	remote app.Remote
 	steps  []*app.Step
 	bytes  int
+	dated  time.Time
+}
+
+// date gives all the steps the present time. The first is that job's.
+func (t *trip) date(sh *shard, j *job) {
+	t.dated = time.Now()
+	own := &t.steps[0].In
+	if now := sh.timeOf(j); now.After(j.now) { // a timer stays due if the clock has stepped back
+		j.setTime(own, now)
+	}
+	now := own.Now
+	if j.timer != "" {
+		now, _ = sh.Time()
+	}
+	for _, s := range t.steps[1:] {
+		s.In.Now, s.In.AfterLoss = now, own.AfterLoss
+	}
 }
 
 // wants reports whether an actor's next job can go along, and has no step yet.

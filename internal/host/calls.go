@@ -23,6 +23,9 @@ const failurePause = 100 * time.Millisecond
 // longestUntriedWait is how long a call that its host cannot make may wait once it has a host that can.
 const longestUntriedWait = 10 * time.Second
 
+// permitKeeps is how long an attempt may wait after its last look, and still go by the permit that it has.
+const permitKeeps = 100 * time.Millisecond
+
 // service is an [app.Service] with the node's limit on it.
 type service struct {
 	*app.Service // nil if the program lacks it
@@ -206,11 +209,16 @@ func (c *Config) takeSlot(ctx context.Context, name string, s service) bool {
 	if !acquire(ctx, s.slots) {
 		return false
 	}
-	if s.Service != nil && s.PerSecond > 0 && c.AwaitCallRate != nil && !c.AwaitCallRate(ctx, name, s.PerSecond) {
+	if !c.awaitRate(ctx, name, s) {
 		<-s.slots
 		return false
 	}
 	return true
+}
+
+// awaitRate takes a permit for one attempt, unless ctx ends first.
+func (c *Config) awaitRate(ctx context.Context, name string, s service) bool {
+	return s.Service == nil || s.PerSecond <= 0 || c.AwaitCallRate == nil || c.AwaitCallRate(ctx, name, s.PerSecond)
 }
 
 // tryUnlessInDoubt is [shard.try] for a call that no operator has sent.
@@ -305,6 +313,20 @@ func (sh *shard) lastLook(actor ident.Actor, timer string, setAt uint64) bool {
 	return journal.IsCall(call) && call.SetAt == setAt && sh.mayLeave(call)
 }
 
+// entryCheck is for [app.MayEnter], after a first lastLook. It looks again if the attempt has waited since, whatever
+// for. After a long wait it takes the service's rate again too, or all who have waited would leave together.
+func (sh *shard) entryCheck(s service, actor ident.Actor, timer string, call *pb.Timer) func(context.Context) bool {
+	looked, name, setAt := time.Now(), call.Service, call.SetAt
+	return func(ctx context.Context) bool {
+		waited := time.Since(looked)
+		if waited <= batchTime {
+			return true
+		}
+		defer func() { looked = time.Now() }()
+		return (waited < permitKeeps || sh.awaitRate(ctx, name, s)) && sh.lastLook(actor, timer, setAt)
+	}
+}
+
 // try makes an attempt at the call that a timer holds, or returns nil if that may not leave after all. The caller has one of the service's slots.
 func (sh *shard) try(s service, actor ident.Actor, timer string, call *pb.Timer, crashed bool) *attempt {
 	if !sh.lastLook(actor, timer, call.SetAt) {
@@ -316,7 +338,7 @@ func (sh *shard) try(s service, actor ident.Actor, timer string, call *pb.Timer,
 		found.err = fmt.Errorf("this program does not provide the service %q: add it to the node's Services", call.Service)
 		found.untried = true
 	} else {
-		ctx := ctx
+		ctx := app.WithEntryCheck(ctx, sh.entryCheck(s, actor, timer, call))
 		if deadlineMs := sh.holdOf(sh.session, call.Service).DeadlineMs(call); deadlineMs != journal.Never {
 			now, _ := sh.Time()
 			var cancel context.CancelFunc
@@ -331,6 +353,10 @@ func (sh *shard) try(s service, actor ident.Actor, timer string, call *pb.Timer,
 			Input: app.Input{Actor: actor, Body: call.Request}, Key: key, Crashed: crashed,
 		}, s.Timeout+sh.TurnTimeout)
 		sh.term.Count(-1)
+		if found.err == error(invoke.ErrWithdrawn) {
+			endSpan(found)
+			return nil
+		}
 		found.untried = invoke.Is(found.err, invoke.BadRequest) || invoke.Is(found.err, invoke.Held)
 		found.result = r.Result
 	}
@@ -395,7 +421,8 @@ func (j *job) providerFailed(err error) error {
 // reschedule journals what an attempt found: a call's result, or else its failure and the time of the next.
 func (a *activation) reschedule(j *job, call *pb.Timer, found *attempt) error {
 	sh := a.shard
-	if !found.untried {
+	counts := !found.untried && !invoke.Is(found.err, invoke.Interrupted) // which is like one that a failover cuts short
+	if counts {
 		call.Attempts++
 	}
 	call.Parked = false
@@ -414,7 +441,7 @@ func (a *activation) reschedule(j *job, call *pb.Timer, found *attempt) error {
 	default:
 		hold.CountTime(call, now.UnixMilli())
 		wait := retry.Wait(call.Attempts)
-		if found.untried { // There is no count to back off by, so it waits for as long as it has been failing.
+		if !counts { // There is no count to back off by, so it waits for as long as it has been failing.
 			wait = min(max(wait, now.Sub(time.UnixMilli(call.Call.FailingSinceMs))), longestUntriedWait)
 		}
 		wait = sh.Env.Jitter(wait)

@@ -57,6 +57,7 @@ func (p *workers) close() {
 func (p *workers) work(t task) {
 	w := new(worker)
 	w.alarm, w.renew, w.bodyRead = newWatchdog(w.overrun), w.renewAlarm, w.leaveBody
+	w.redate = func(in *app.Input) { w.job.refreshTime(in) }
 	defer w.alarm.close()
 	for ; t != nil; t = p.rest() {
 		if !t.perform(w) {
@@ -83,6 +84,9 @@ type worker struct {
 	alarm *watchdog
 	renew func() error // [worker.renewAlarm], made once
 	taken takenTurn
+
+	redate func(*app.Input) // [job.refreshTime] of job, made once
+	job    *job             // whose turn the call is, if it is one
 
 	bodyRead func() // [worker.leaveBody], made once
 	vacate   func() // gives back the call's place among the readers of bodies; may be nil
@@ -114,15 +118,11 @@ var errOverran = errors.New("the application overran")
 // run makes w.call. After errOverran, the owner is another goroutine's.
 func (w *worker) run(sh *shard, owner callOwner) (r invoke.Return, err error) {
 	ctx := sh.session.Context()
-	j, turn := owner.(*job)
-	if turn {
-		j.refreshTime(&w.call.Input)
-	}
 	if r, err = sh.Guard.Divert(ctx, &w.call, sh.TurnTimeout); err != guard.ErrHere {
 		w.forget()
 		return r, err
-	} else if turn && w.call.Input.BodyRead != nil { // it may have waited for its place
-		j.refreshTime(&w.call.Input)
+	} else if w.call.Redate != nil {
+		w.call.Redate(&w.call.Input)
 	}
 
 	w.stage.Store(beforeBody)
@@ -150,7 +150,9 @@ func (w *worker) run(sh *shard, owner callOwner) (r invoke.Return, err error) {
 }
 
 // forget keeps an idle worker from holding on to its last call.
-func (w *worker) forget() { w.call, w.shard, w.owner, w.vacate = invoke.Call{}, nil, nil, nil }
+func (w *worker) forget() {
+	w.call, w.job, w.shard, w.owner, w.vacate = invoke.Call{}, nil, nil, nil, nil
+}
 
 // renewAlarm is an [app.Input]'s Renew.
 func (w *worker) renewAlarm() error {
@@ -192,7 +194,7 @@ func (w *worker) handle(a *activation, j *job, in app.Input) (app.Output, error)
 	}
 	in.Renew = w.renew
 	w.call = j.call(invoke.Code{Role: invoke.Handler, Name: a.typ.Name, Part: j.message}, in)
-	w.call.Hung = hangs
+	w.call.Hung, w.call.Redate, w.job = hangs, w.redate, j
 	r, err := w.run(a.shard, j)
 	if invoke.Is(err, invoke.Overran) { // in a worker process
 		j.slow = true

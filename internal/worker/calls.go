@@ -11,7 +11,8 @@ import (
 )
 
 // caller runs providers, many at once, in a worker that takes no steps. It starts one for the first call.
-// The end of that worker is a failed attempt of each call in it.
+// The end of that worker is a failed attempt only of a call that was alone in it. Several are interrupted, and their
+// next attempts are made in the [suspects]' workers.
 type caller struct {
 	cfg      Config
 	stopped  context.Context
@@ -22,15 +23,19 @@ type caller struct {
 	current *provider   // takes new calls; may be nil
 	all     []*provider // with those that only finish their calls
 	number  uint32
+	used    time.Time // when a call last left
 }
 
-// provider is a worker for calls. [caller.mu] guards waiting.
+// provider is a worker for calls. [caller.mu] guards waiting and unanswered.
 type provider struct {
 	*child
 	sending sync.Mutex
 	waiting map[uint32]chan []byte
 	ended   chan struct{}
 	status  string // once it has ended
+	lost    int    // likewise: how many calls were in it
+
+	unanswered map[uint32]bool // of the calls that it has been sent
 }
 
 func newCaller(stopped context.Context, cfg Config) *caller {
@@ -44,6 +49,11 @@ func (c *caller) call(ctx context.Context, request []byte) ([]byte, error) {
 		return nil, fmt.Errorf("%w: %v", app.ErrNoWorker, err)
 	}
 	defer c.leave(p, number)
+	if !app.MayEnter(ctx) {
+		return nil, app.ErrWithdrawn
+	} else if !c.begin(p, number) {
+		return nil, fmt.Errorf("%w: it has just ended", app.ErrNoWorker)
+	}
 
 	// A worker that does not heed a cancellation is held up by some provider, and makes no other call either.
 	over := make(chan struct{})
@@ -64,7 +74,23 @@ func (c *caller) call(ctx context.Context, request []byte) ([]byte, error) {
 	case answer := <-result:
 		return answer, nil
 	default:
-		return nil, fault("the worker that ran the provider has ended (%s)", p.status)
+	}
+	if p.lost > 1 && ctx.Err() == nil { // one whose time was up has had its attempt
+		return nil, fmt.Errorf("%w (%s)", app.ErrInterrupted, p.status)
+	}
+	return nil, fault("the worker that ran the provider has ended (%s)", p.status)
+}
+
+// begin counts a call as sent, unless its worker has ended.
+func (c *caller) begin(p *provider, number uint32) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	select {
+	case <-p.ended:
+		return false
+	default:
+		p.unanswered[number] = true
+		return true
 	}
 }
 
@@ -97,6 +123,7 @@ func (c *caller) enter(ctx context.Context, result chan []byte) (*provider, uint
 			return nil, 0, err
 		}
 		p := &provider{child: started, waiting: map[uint32]chan []byte{}, ended: make(chan struct{})}
+		p.unanswered = map[uint32]bool{}
 		c.current, c.all = p, append(c.all, p)
 		c.running.Go(func() { c.listen(p) })
 	}
@@ -112,7 +139,18 @@ func (c *caller) leave(p *provider, number uint32) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	delete(p.waiting, number)
+	c.used = time.Now()
 	c.endIfSpent(p)
+}
+
+// endIfIdle ends a worker that has had no call for that long.
+func (c *caller) endIfIdle(after time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if p := c.current; p != nil && len(p.waiting) == 0 && time.Since(c.used) > after {
+		c.current = nil
+		p.Kill()
+	}
 }
 
 func (c *caller) endIfSpent(p *provider) {
@@ -134,6 +172,7 @@ func (c *caller) listen(p *provider) {
 		if result := p.waiting[number]; result != nil && len(result) == 0 {
 			result <- answer
 		}
+		delete(p.unanswered, number)
 		c.mu.Unlock()
 	}
 	p.status, _ = p.end()
@@ -143,6 +182,7 @@ func (c *caller) listen(p *provider) {
 	if c.current == p {
 		c.current = nil
 	}
+	p.lost = len(p.unanswered)
 	close(p.ended)
 }
 

@@ -82,6 +82,11 @@ func (m *member) give(d duty, requests []*request) {
 	m.duty, m.alone, m.step, m.stuck, m.used = d, d == solo, 0, 0, time.Now()
 	lines := make([][]byte, len(requests))
 	for i, r := range requests {
+		if r.Redate != nil {
+			if fresh := r.Redate(len(r.Actors)); fresh != nil {
+				r.Lines = fresh
+			}
+		}
 		m.load, lines[i] = append(m.load, share{r, len(r.Actors)}), r.Lines
 	}
 	m.alarm.Reset(lookEvery)

@@ -56,7 +56,7 @@ type Config struct {
 // trouble the pool only has to decide who waits, and who fails.
 type Pool struct {
 	cfg   Config
-	calls *caller
+	calls *suspects
 
 	stop    context.CancelFunc
 	stopped context.Context
@@ -126,7 +126,7 @@ func Start(ctx context.Context, cfg Config) (*Pool, error) {
 	}
 	started.Wait()
 	p.stopped, p.stop = context.WithCancel(context.Background())
-	p.calls = newCaller(p.stopped, cfg)
+	p.calls = newSuspects(p.stopped, cfg)
 	p.mu.Lock()
 	for _, c := range first {
 		if c != nil {
@@ -415,7 +415,7 @@ func (p *Pool) tidy() {
 		for i, m := range members {
 			sizes[i] = m.memory()
 		}
-		p.calls.checkMemory()
+		p.calls.tidy()
 
 		p.mu.Lock()
 		for i, m := range members {

@@ -93,7 +93,12 @@ func (r *rig) step(p *inworker.Process, line, _ []byte) []byte {
 }
 
 func call(p *inworker.Process, request []byte, cancelled <-chan struct{}) []byte {
-	switch string(request) {
+	switch verb, _, _ := strings.Cut(string(request), " "); verb {
+	case "slow":
+		p.Sleep(time.Second)
+	case "slow-exit":
+		p.Sleep(time.Second / 2)
+		p.Exit()
 	case "exit":
 		p.Exit()
 	case "wait":
@@ -371,6 +376,42 @@ func TestAProvidersTroubleFailsOnlyAttempts(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestACallIsLookedAtOnceItsWorkerHasStarted(t *testing.T) {
+	play(t, func(t *testing.T, r *rig) {
+		heldAt := time.Now().Add(startTime / 2)
+		ctx := app.WithEntryCheck(t.Context(), func(context.Context) bool { return time.Now().Before(heldAt) })
+		if answer, err := r.Call(ctx, []byte("debit")); !errors.Is(err, app.ErrWithdrawn) {
+			t.Errorf("a held call got %q, %v", answer, err)
+		}
+	})
+}
+
+func TestOnlyTheCallThatEndsItsWorkerHasAFailedAttempt(t *testing.T) {
+	play(t, func(t *testing.T, r *rig) {
+		var calls sync.WaitGroup
+		for i := range 64 {
+			calls.Go(func() {
+				verb, err := "slow", app.ErrNoWorker
+				if i%20 == 0 {
+					verb = "slow-exit"
+				}
+				for try := 0; try < 100 && (errors.Is(err, app.ErrInterrupted) || errors.Is(err, app.ErrNoWorker)); try++ {
+					ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+					_, err = r.Call(ctx, fmt.Append(nil, verb, " ", i))
+					cancel()
+				}
+				if _, failed := err.(*app.Raised); failed != (verb == "slow-exit") || !failed && err != nil {
+					t.Errorf("%s %d: %v", verb, i, err)
+				}
+			})
+		}
+		calls.Wait()
+		if time.Sleep(2 * time.Minute); len(r.alive()) > 4 {
+			t.Errorf("%d workers have outlasted the search", len(r.alive()))
+		}
+	})
 }
 
 func TestClosingFailsWhatWaitsAndLeavesNoWorker(t *testing.T) {

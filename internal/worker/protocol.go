@@ -12,6 +12,7 @@
 //	member.go    one frame's trip, and what follows when a worker exits, hangs or leaks
 //	burst.go     and when many do
 //	calls.go     the worker that runs providers
+//	suspects.go  and the search for a call that ends it
 //	direct.go    a worker without a pool, for a program's own tests
 package worker
 
@@ -132,6 +133,9 @@ type Request struct {
 	Actors []ident.Actor
 	// Read answers the first step's queries, unless it is nil. The step may be taken more than once.
 	Read func(query []byte) []byte
+	// Redate, unless nil, is called each time that a worker is given the request, and must not wait. If its steps' time
+	// is out of date, it returns the first n lines with the present one, and otherwise nil.
+	Redate func(n int) []byte
 }
 
 // Runner is a [Pool] or a [Direct].

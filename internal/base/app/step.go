@@ -24,6 +24,9 @@ type Step struct {
 	In      Input
 	// Chained says that it starts from what the step before it leaves. [Remote.Work] then fills in In.State.
 	Chained bool
+	// Redate, unless nil, is for the first step of a trip, each time that a worker is about to get that. It reports
+	// whether it has given the trip's steps a later time, and never waits.
+	Redate func() bool
 
 	// Finish completes the turn from what the worker has answered. It is set before Done.
 	Finish func(Input) (Output, error)

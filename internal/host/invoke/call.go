@@ -71,6 +71,8 @@ type Call struct {
 	// Crashed says that the call is known to have ended a process, and Hung that an earlier try of it is still
 	// running in the node. Either keeps it out of the node.
 	Crashed, Hung bool
+	// Redate, unless nil, brings Input's time up to date. It is called last before each run, wherever that is.
+	Redate func(*app.Input)
 }
 
 // Return is what a call gave back. A view's JSON is in Output.Reply.
@@ -137,6 +139,9 @@ func (p Program) Run(ctx context.Context, c *Call) (r Return, err error) {
 	case ViewItems:
 		r.Items, err = viewItems(p.Types[c.Name], c.Part, c.Items)
 	case Provider:
+		if !app.MayEnter(ctx) {
+			return Return{}, ErrWithdrawn
+		}
 		r.Result, err = p.Services[c.Name].Try(ctx, c.Key, c.Input.Body)
 	}
 	if _, refused := err.(*app.Refusal); err == nil || refused {
@@ -179,15 +184,16 @@ type Kind uint8
 
 // The kinds of failure.
 const (
-	Failed     Kind = iota // it panicked, or returned an error
-	BadMessage             // the body does not fit the message's type
-	NewerState             // a later release of the program has written the state
-	Overran                // it did not return in time
-	Crashed                // it ended its process
-	Held                   // it was not run, for want of a worker
-	NotSent                // a provider says that its service has not had the request
-	NotYet                 // a handler says that its message has come too early
-	BadRequest             // a call's request could not be read, so its provider was not entered
+	Failed      Kind = iota // it panicked, or returned an error
+	BadMessage              // the body does not fit the message's type
+	NewerState              // a later release of the program has written the state
+	Overran                 // it did not return in time
+	Crashed                 // it ended its process
+	Held                    // it was not run, for want of a worker
+	NotSent                 // a provider says that its service has not had the request
+	NotYet                  // a handler says that its message has come too early
+	BadRequest              // a call's request could not be read, so its provider was not entered
+	Interrupted             // a provider's worker has ended, perhaps through another call's fault
 )
 
 func (f *Failure) Error() string { return f.Text }
@@ -206,6 +212,9 @@ func Is(err error, kind Kind) bool {
 
 // ErrGoexit is the failure of code that ended its goroutine.
 var ErrGoexit = Failuref(Failed, "it called runtime.Goexit")
+
+// ErrWithdrawn is the failure of a provider's call after [app.MayEnter] has said no.
+var ErrWithdrawn = Failuref(Held, "%v", app.ErrWithdrawn)
 
 // Brief bounds a text that the application made.
 func Brief(text string) string { return limits.Cut(text, limits.Reason) }
@@ -255,6 +264,10 @@ func failureOf(err error, role Role) *Failure {
 		return failureInWorker(raised)
 	} else if errors.Is(err, app.ErrNoWorker) {
 		return Failuref(Held, "%v", err)
+	} else if errors.Is(err, app.ErrWithdrawn) {
+		return ErrWithdrawn
+	} else if errors.Is(err, app.ErrInterrupted) {
+		return Failuref(Interrupted, "%v", err)
 	}
 	text := err.Error()
 	f := &Failure{Text: Brief(text), ForLog: Brief(text)}

@@ -117,6 +117,16 @@ type trip struct {
 
 func (t *trip) outcome(err error) (invoke.Return, error) { return t.returned, err }
 
+// enter is for a call that has nothing more to wait for in the node.
+func (t *trip) enter(ctx context.Context) error {
+	if t.call.Role == invoke.Provider && !app.MayEnter(ctx) {
+		return invoke.ErrWithdrawn
+	} else if t.call.Redate != nil {
+		t.call.Redate(&t.call.Input)
+	}
+	return nil
+}
+
 // run makes a call. If the child ends meanwhile, for whatever reason, the failure is [invoke.Crashed].
 func (c *child) run(ctx context.Context, t *trip) error {
 	if err := c.awaitStart(ctx); err != nil {
@@ -168,6 +178,9 @@ func (c *child) spoiled(err error) bool {
 
 // exchange waits for the call's end, as the node does for its own. Only a provider is told of ctx.
 func (c *child) exchange(ctx context.Context, t *trip) (err error) {
+	if err := t.enter(ctx); err != nil {
+		return err
+	}
 	number, responses := c.register()
 	defer c.unregister(number)
 	limit := startLimit(t.timeout)

@@ -21,6 +21,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/base/wake"
 	"github.com/keelhaul/keelhaul/internal/host/invoke"
 )
@@ -47,7 +48,7 @@ const (
 // ends a worker of its own has crashed. The same goes for calls that overrun in a worker that one of them has seized up.
 //
 // A handler may be repeated at once, since its run has no effect until the node saves it. A provider's request may
-// have left. So its attempt fails, and the search goes on with the call's next.
+// have left. So its attempt is interrupted, and the search goes on with the call's next.
 type Pool struct {
 	// Crashed, if it is set before the first call, is told when a shared worker has ended by itself. That may be no
 	// one call's doing: it may take two at once, or come from a goroutine that one has left behind.
@@ -126,13 +127,13 @@ func (p *Pool) attempt(ctx context.Context, t *trip) (err error) {
 		p.interrupted[t.call.Key] = next
 		p.mu.Unlock()
 	}
-	if invoke.Is(err, invoke.Crashed) && (next != nil || wasKilled(err) || p.checkSound() != nil) {
+	if next != nil || invoke.Is(err, invoke.Crashed) && (wasKilled(err) || p.checkSound() != nil) {
 		return errInterrupted
 	}
 	return err
 }
 
-var errInterrupted = invoke.Failuref(invoke.Failed, "its worker has ended, which may not be this call's doing")
+var errInterrupted = invoke.Failuref(invoke.Interrupted, "%v", app.ErrInterrupted)
 
 // runShared returns where the call is to be repeated, unless err is its own outcome.
 func (p *Pool) runShared(ctx context.Context, t *trip) (next *split, err error) {
