@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/journal"
 )
 
@@ -116,6 +117,21 @@ func TestRedoIsOnceThroughRacesAndKills(t *testing.T) {
 		}
 		operators.Wait()
 		f.wantBooks(120, 6060)
+	})
+}
+
+func TestRedoThatFindsNoWorkerIsToBeRepeated(t *testing.T) {
+	inFleet(t, func(f *fleet) {
+		f.deploy(bad)
+		f.scan(1, scan{Code: "LOAD"})
+		f.deploy(fixed)
+		handler := f.Nodes[0].Config.Types["crate"].Handlers["scan"] // which all nodes share
+		run := handler.Run
+		handler.Run = func(app.Input) (app.Output, error) { return app.Output{}, app.ErrNoWorker }
+		refused := f.refusedBy(bad, "crate")[0]
+		f.wantRedo(refused, http.StatusServiceUnavailable)
+		handler.Run = run
+		f.wantRedo(refused, http.StatusOK)
 	})
 }
 

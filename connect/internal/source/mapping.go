@@ -107,7 +107,12 @@ func (m *mapping) own(id string) string {
 		return id
 	}
 	digest := sha256.Sum256([]byte(m.Name)) // since a name may be longer than an id
-	return id + "/" + base64.RawURLEncoding.EncodeToString(digest[:6])
+	suffix := "/" + base64.RawURLEncoding.EncodeToString(digest[:6])
+	if len(id)+len(suffix) > api.MaxIDBytes && api.ValidID(id) {
+		digest = sha256.Sum256([]byte(id))
+		id = "long/" + base64.RawURLEncoding.EncodeToString(digest[:])
+	}
+	return id + suffix
 }
 
 // carriedID is the id that a dead letter has when it is put back, if it has one.

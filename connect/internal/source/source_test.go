@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -151,6 +152,18 @@ func TestOffsetThatIsGivenOutAgainHasAnotherID(t *testing.T) {
 	var m mapping
 	if id := m.place(&kgo.Record{Timestamp: time.UnixMilli(1)}); id == m.place(&kgo.Record{Timestamp: time.UnixMilli(2)}) {
 		t.Errorf("both have the id %s", id)
+	}
+}
+
+func TestOwnIDIsValidIfTheRecordsIs(t *testing.T) {
+	m, seen := mapping{Source: &config.Source{Name: "fees", IDs: config.OwnIDs}}, map[string]bool{}
+	for length := 1; length <= api.MaxIDBytes+1; length++ {
+		id := strings.Repeat("e", length)
+		own := m.own(id)
+		if api.ValidID(own) != api.ValidID(id) || seen[own] || length <= 119 && !strings.HasPrefix(own, id+"/") {
+			t.Errorf("an id of %d bytes becomes %q", length, own)
+		}
+		seen[own] = true
 	}
 }
 
