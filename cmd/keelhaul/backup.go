@@ -10,6 +10,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/keelhaul/keelhaul/internal/archive"
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/ops/backup"
 )
@@ -71,6 +72,7 @@ func restoreCommand(conn *connection, term *terminal) *cobra.Command {
 	var settle bool
 	var wait time.Duration
 	var cut cutFlags
+	var erasures laterErasures
 	cmd := &cobra.Command{
 		Use:   "restore PLACE --nodes N",
 		Short: "Found a cluster from a backup or an archive",
@@ -103,12 +105,15 @@ The new one holds its calls to services until "keelhaul calls release".
 	flags.DurationVar(&wait, "wait", 10*time.Minute, "how long to wait for the nodes")
 	cut.addAt(flags)
 	cut.addScratch(flags)
+	erasures.addFlag(flags)
 	_ = cmd.MarkFlagRequired("nodes")
 	onBackup(term, cmd, &o, "Restored", func(ctx context.Context, store backup.Store) (m *backup.Manifest, err error) {
 		if target.Shape.Nodes < 1 {
 			return nil, usagef("--nodes must be at least 1")
 		} else if settle && !target.ReleaseCalls {
 			return nil, usagef("--settle-calls needs --release-calls")
+		} else if erasures.choice != "" && cut.at.IsZero() {
+			return nil, usagef("--later-erasures needs --at, since only an archive knows of them")
 		}
 		target.Unsettled = !settle
 		target.Cluster = &backup.Cluster{URLs: conn.urls, HTTP: conn.http}
@@ -119,8 +124,11 @@ The new one holds its calls to services until "keelhaul calls release".
 		}
 		if cut.at.IsZero() {
 			m, err = backup.Restore(ctx, store, target, o)
-		} else {
+		} else if err = erasures.before(ctx, term.log, archive.In(store), cut.at); err == nil {
 			m, err = restoreCut(ctx, term.log, store, cut, target, o)
+		}
+		if err == nil {
+			err = erasures.after(ctx, conn, term.log)
 		}
 		if err == nil && !target.ReleaseCalls {
 			fmt.Fprintln(term.log, heldNotice)

@@ -17,6 +17,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/wake"
 	"github.com/keelhaul/keelhaul/internal/ops/backup"
+	"github.com/keelhaul/keelhaul/internal/storage/objects"
 )
 
 func standbyCommand(conn *connection, term *terminal) *cobra.Command {
@@ -175,6 +176,7 @@ func showStandby(w io.Writer, s api.StandbyStatus) {
 func promoteCommand(conn *connection, term *terminal) *cobra.Command {
 	var request api.Promote
 	var cut cutFlags
+	var erasures laterErasures
 	var wait time.Duration
 	cmd := &cobra.Command{
 		Use:   "promote",
@@ -202,6 +204,7 @@ A primary that still writes to the archive is sealed off only by --await-primary
 	flags.StringVar(&request.Replaces, "replaces", "", "the `id` of the primary, which must be this standby's")
 	flags.DurationVar(&wait, "wait", 10*time.Minute, "how long to wait for the checks, and then for the cluster to serve")
 	cut.addAt(flags)
+	erasures.addFlag(flags)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if !cut.at.IsZero() && !cut.at.Equal(archive.Latest) {
 			request.AtMs = max(cut.at.UnixMilli(), 1)
@@ -220,7 +223,19 @@ A primary that still writes to the archive is sealed off only by --await-primary
 			return usagef("nothing was done; add --await-primary, or if you have stopped every node of the primary, " +
 				"--primary-is-down")
 		}
-		return promote(cmd.Context(), conn, term, request, wait)
+		if request.AtMs != 0 && erasures.choice != undoErasures || erasures.choice == repeatErasures {
+			store, err := objects.Open(s.Place)
+			if err == nil {
+				err = erasures.before(cmd.Context(), term.log, archive.In(store), cmp.Or(cut.at, archive.Latest))
+			}
+			if _, refused := errors.AsType[*api.Error](err); refused || errors.Is(err, archive.ErrNoCut) {
+				return err
+			} else if err != nil {
+				return fmt.Errorf("nothing was done, since this command cannot look for erasures after the cut in %s: "+
+					"%w; to go on without, add --later-erasures undo", s.Place, err)
+			}
+		}
+		return promote(cmd.Context(), conn, term, request, wait, &erasures)
 	}
 	return cmd
 }
@@ -241,26 +256,30 @@ func sealArchive(ctx context.Context, conn *connection, log io.Writer, request a
 	}
 }
 
-func promote(ctx context.Context, conn *connection, term *terminal, request api.Promote, wait time.Duration) error {
+func promote(ctx context.Context, conn *connection, term *terminal, request api.Promote, wait time.Duration,
+	erasures *laterErasures) error {
 	began := time.Now()
 	cut, err := sealArchive(ctx, conn, term.log, request, wait)
 	if err != nil {
 		return err
 	}
 	fmt.Fprintf(term.log, "The archive is sealed. The cut has all that was acknowledged before %s.\n", stampMs(cut.FromMs))
-	ctx, cancel := context.WithTimeout(ctx, wait)
+	opening, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
 	var cluster api.Cluster
-	s, err := awaitStandby(ctx, conn, term.log, func(s api.StandbyStatus) bool {
+	s, err := awaitStandby(opening, conn, term.log, func(s api.StandbyStatus) bool {
 		if s.State != api.StandbyPromoted {
 			return false
 		}
-		view, err := conn.view(ctx)
+		view, err := conn.view(opening)
 		cluster = view
 		return err == nil && !view.Restoring && view.Waiting == ""
 	})
 	if err != nil {
 		return fmt.Errorf("the promotion goes on by itself, but %w", err)
+	}
+	if err := erasures.after(ctx, conn, term.log); err != nil {
+		return err
 	}
 	if cluster.CallsHeld != "" {
 		fmt.Fprintln(term.log, heldNotice)
