@@ -86,7 +86,21 @@ type followed struct {
 }
 
 // playFollowed may be calm: the primary then has one base and a sound bucket, and the standby no fault until the end.
-func playFollowed(t *testing.T, scenario Scenario, calm bool) (f *followed) {
+func playFollowed(t *testing.T, scenario Scenario, calm bool) *followed {
+	return playFollowedTo(t, scenario, calm, func(f *followed) error {
+		f.killPrimary()
+		return inTurn(f.compare, f.promoteUnderAFault)
+	})
+}
+
+func (f *followed) killPrimary() {
+	for _, m := range f.primary.machines {
+		m.kill()
+	}
+}
+
+// playFollowedTo has its own end, which begins while the primary runs.
+func playFollowedTo(t *testing.T, scenario Scenario, calm bool, end func(*followed) error) (f *followed) {
 	cryptotest.SetGlobalRandom(t, scenario.Seed)
 	synctest.Test(t, func(t *testing.T) {
 		seedRuntime(scenario.Seed)
@@ -105,12 +119,10 @@ func playFollowed(t *testing.T, scenario Scenario, calm bool) (f *followed) {
 		primary.fail(primary.play(t.Context()))
 		stop()
 		following.Wait()
-		for _, m := range primary.machines {
-			m.kill()
-		}
 		if len(f.failures) == 0 {
-			f.fail(inTurn(f.compare, f.promoteUnderAFault))
+			f.fail(end(f))
 		}
+		f.killPrimary()
 		stopPayments()
 		f.shutDown()
 		primary.shutDown()
@@ -220,7 +232,12 @@ func (s *simulation) standbyStatus() (status api.StandbyStatus, err error) {
 // compare shows the standby the archive as it is now, until all its replicas have the newest cut's rows.
 func (f *followed) compare() error {
 	frozen := f.primary.bucket.Clone()
-	f.bucket.Show(frozen)
+	return f.compareWith(frozen, frozen)
+}
+
+// compareWith takes the cut from one bucket, and shows the standby another.
+func (f *followed) compareWith(frozen, shown *membucket.Bucket) error {
+	f.bucket.Show(shown)
 	defer f.bucket.Show(&f.primary.bucket)
 	cut, err := archive.In(frozen).CutAt(context.Background(), archive.Latest)
 	if err != nil {
