@@ -284,6 +284,7 @@ func promote(ctx context.Context, conn *connection, term *terminal, request api.
 	if cluster.CallsHeld != "" {
 		fmt.Fprintln(term.log, heldNotice)
 	}
+	noteHeldServices(ctx, conn, term.log)
 	fmt.Fprintf(term.log, "`keelhaul archive lost %s --at %s` lists the erasures and calls that this cluster has "+
 		"forgotten.\nStart its own archive in a new place.\n", s.Place, stampMs(cut.UntilMs))
 	return term.print(s, func(w io.Writer) {

@@ -127,10 +127,12 @@ func TestACopyForATestNeitherStopsNorOvertakesItsOriginal(t *testing.T) {
 		cutEvery  time.Duration
 		outage    bool // of the bucket, from before the copy until the copy runs
 		recovered bool // as old folders, in that outage
+		restarted bool // the original is stopped for the copy, and starts a moment after it
 	}{
 		"as a rule":        {cutEvery: time.Second},
 		"with rare cuts":   {cutEvery: 40 * time.Second},
 		"amid an outage":   {cutEvery: time.Second, outage: true},
+		"at a restart":     {cutEvery: time.Second, restarted: true},
 		"after a recovery": {cutEvery: time.Second, outage: true, recovered: true},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -139,7 +141,9 @@ func TestACopyForATestNeitherStopsNorOvertakesItsOriginal(t *testing.T) {
 				time.Sleep(c.cutEvery)
 				first := s.cut()
 				s.bucket.Set(membucket.Weather{Silent: c.outage})
-				time.Sleep(2 * time.Second)
+				if time.Sleep(2 * time.Second); c.restarted {
+					s.killPrimary()
+				}
 
 				own := *s.Cluster
 				own.Nodes = nil
@@ -156,6 +160,10 @@ func TestACopyForATestNeitherStopsNorOvertakesItsOriginal(t *testing.T) {
 				for _, n := range staging.Nodes {
 					n.Config.Join = join
 					n.Start()
+				}
+				if c.restarted {
+					time.Sleep(time.Second)
+					s.startPrimary()
 				}
 				s.charge(15 * time.Second)
 				if c.recovered {

@@ -14,6 +14,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/cluster/placement"
 	"github.com/keelhaul/keelhaul/internal/cluster/recovery"
+	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
 
 // The archive is a witness. It has only committed entries, and only a recovery, which is counted, takes those from a
@@ -31,7 +32,7 @@ func divergedf(format string, args ...any) error { return diverged{fmt.Errorf(fo
 const (
 	// yieldFor is how long a cluster that has just started leaves the next record to another, once that is due.
 	// After leastOutage without the archive it is yieldAfterOutage, since the other may still wait for a request.
-	yieldFor, leastOutage, yieldAfterOutage = 2 * time.Second, 5 * time.Second, storeTimeout + 5*time.Second
+	yieldFor, leastOutage, yieldAfterOutage = 5 * time.Second, 5 * time.Second, storeTimeout + 5*time.Second
 	// rivalRecords is how many records show that their writer lives. Fewer may be the last of one that has died.
 	rivalRecords = 3
 )
@@ -85,6 +86,12 @@ func (n *newcomer) look(last *archive.Record, history ident.History, now time.Ti
 		return errYielding
 	}
 	return nil
+}
+
+// isOriginal reports whether the node's machine has proved its disk current, as it cannot for a copy from another.
+// Such a cluster yields to none, unless it has been recovered since the newest record.
+func (r *recorder) isOriginal(t *placement.Table) bool {
+	return r.Disk.Origin().Verdict == disk.PageAgrees && r.last.History == t.History
 }
 
 // Testify reads what the archive has to say about a recovery's plan. It is nil if there is no archive.
