@@ -114,7 +114,7 @@ func (t *Trial) owed() (int, api.Outcome) {
 	switch fate := t.Fate; {
 	case fate == Rejected, fate == Fails && (t.ID != "" || t.Skips == 0):
 		return 0, ""
-	case fate == Fails:
+	case fate == Fails && !t.Call:
 		return 1, api.Skipped
 	case fate == Refused:
 		return 1, api.Refused

@@ -43,6 +43,8 @@ type Trial struct {
 	// Copies, if set, is how many times it was mailed. Behind names the mail that it must not overtake.
 	Copies int    `json:"copies,omitzero"`
 	Behind string `json:"behind,omitzero"`
+	// Call says that it is a provider that fails. A skip then ends the call, and its sequel is applied.
+	Call bool `json:"call,omitzero"`
 	// Fatal says that its handler or provider ends the process, and Neighbour that it
 	// only stands beside a hostile message, at the same actor or in the same shard.
 	Fatal     bool `json:"fatal,omitzero"`

@@ -236,7 +236,7 @@ func (p *plot) stage(d rogue.Deed, fate checker.Fate, via route) (first send, ow
 		other.Name = d.Name
 		step.Via, step.Sequel = rogue.ByCall, &other
 		if fate == checker.Fails {
-			own = p.trial(target, d, checker.Trial{Fate: fate}) // a call that is parked, or skipped, shows its request
+			own = p.trial(target, other, checker.Trial{Fate: fate, Call: true, Result: checker.Ending{Outcome: "unanswered"}})
 		} else {
 			own = p.trial(target, other, checker.Trial{Fate: checker.Applied, Result: results[fate]})
 		}

@@ -133,7 +133,7 @@ func TestBugRetryOfParkedCallStopsItsActor(t *testing.T) {
 func TestNoAttemptFollowsTheSkipOfAParkedCall(t *testing.T) {
 	withSilentService(t, "a", func(t *testing.T, w world, requests *atomic.Int32) {
 		m := w.parked()[0]
-		w.want(200, `"position":2`)(w.post("/v1/parked/skip", "", api.Unpark{Actor: m.Actor, ID: m.ID}))
+		w.want(200, "{}")(w.post("/v1/parked/skip", "", api.Unpark{Actor: m.Actor, ID: m.ID}))
 		before := requests.Load()
 		time.Sleep(time.Minute)
 		if after := requests.Load(); after != before || len(w.parked()) > 0 {
@@ -148,7 +148,7 @@ func TestParkedCallsThatWaitForSlotsHoldUpNoSkip(t *testing.T) {
 		var skips sync.WaitGroup
 		for _, m := range parked {
 			skips.Go(func() {
-				w.want(200, `"position":2`)(w.post("/v1/parked/skip", "", api.Unpark{Actor: m.Actor, ID: m.ID}))
+				w.want(200, "{}")(w.post("/v1/parked/skip", "", api.Unpark{Actor: m.Actor, ID: m.ID}))
 			})
 		}
 		if skips.Wait(); len(parked) != 10 || time.Since(began) > 4*time.Second {

@@ -222,8 +222,9 @@ func TestAFatalCallCanBeSkipped(t *testing.T) {
 	play(t, 3, func(t *testing.T, w world) {
 		w.supervising(20*time.Second, func() { w.send("a", "1", Later{By: "call", Bug: "die"}) })
 		m := w.parked()[0]
-		w.want(200, `"position":2`)(w.post("/v1/parked/skip", "", api.Unpark{Actor: m.Actor, ID: m.ID}))
-		w.want(200, `"outcome":"skipped"`)(w.Nodes[0].Get("/v1/actors/box/a/history"))
+		w.want(200, "{}")(w.post("/v1/parked/skip", "", api.Unpark{Actor: m.Actor, ID: m.ID}))
+		time.Sleep(time.Second)
+		w.want(200, `"result":{"outcome":"unanswered"`)(w.Nodes[0].Get("/v1/actors/box/a/history"))
 		if deaths := w.Supervise(time.Minute); deaths > 0 || len(w.parked()) > 0 || w.box("a").Replies > 0 {
 			t.Errorf("%d deaths, %+v, and parked: %+v", deaths, w.box("a"), w.parked())
 		}
