@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -237,4 +238,20 @@ func TestLetterWithANewIDDoesNotCountAgainInAnotherSource(t *testing.T) {
 	w.settled(2, "in")
 	w.wantState("gate/north", "trucks", 1)
 	w.wantState("gate/south", "trucks", 1)
+}
+
+func TestRecordThatHasFailedComesBackOnlyByItsLetter(t *testing.T) {
+	r := &repairs{world: newWorld(t)}
+	r.configure(servers + "sources:\n" + strings.Replace(tollsBy("in"), "message: toll", "message: wait", 1) + "  not_yet_for: 1ms\n")
+	r.connector, r.dead = r.run(), r.follow("dead")
+	r.newEvent("north")
+	r.open("north")
+	r.newEvent("north")
+	r.takeBackup()
+	r.goBack()
+	r.wantState("gate/north", "trucks", 1)
+	r.feed(r.letter(0))
+	r.wantState("gate/north", "trucks", 2)
+	r.goBack()
+	r.wantState("gate/north", "trucks", 2)
 }

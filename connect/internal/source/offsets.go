@@ -25,8 +25,9 @@ type offsets struct {
 	saving  sync.Mutex // keeps the member's entries in order
 	stopped bool       // its last ones are written
 
-	mu         sync.Mutex
-	partitions map[int32]*partition
+	mu          sync.Mutex
+	partitions  map[int32]*partition
+	assignments int // so far
 }
 
 type partition struct {
@@ -38,6 +39,9 @@ type partition struct {
 	bare      bool            // Kafka's tools have set the group's offset, which has yet to get its bookmark back
 	inherited int64           // from this offset on, earlier owners have had no record applied
 	committed kgo.EpochOffset // by this member
+
+	assignment int   // the one that last gave it to this member
+	start      int64 // where it then began
 }
 
 func (o *offsets) options() []kgo.Opt {
@@ -98,10 +102,29 @@ func (o *offsets) assigned(ctx context.Context, starts map[string]map[int32]kgo.
 		p.committed, _ = p.reached() // what it finished while another member had it may be far behind
 		p.owned, p.entry, p.copied, p.inherited = true, entry, true, all[number].unsent
 		p.bare, p.producer = all[number].moved, producers[number]
+		o.assignments++
+		p.assignment, p.start = o.assignments, entry.Offset
 		o.mu.Unlock()
 	}
 	o.renewLease(ctx)
 	return starts, nil
+}
+
+func (o *offsets) assignmentOf(p *partition) (assignment int, inherited int64) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return p.assignment, p.inherited
+}
+
+// starts says where each partition began when this member last got it, up to the latest assignment.
+func (o *offsets) starts() (latest int, starts map[int32]int64) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	starts = map[int32]int64{}
+	for number, p := range o.partitions {
+		starts[number] = p.start
+	}
+	return o.assignments, starts
 }
 
 // readsFrom comes before some records of a partition are sent.

@@ -188,9 +188,7 @@ func (m *mapping) deadLetter(r *kgo.Record, problem *client.Error) *kgo.Record {
 	set("partition", strconv.Itoa(int(r.Partition)))
 	set("offset", strconv.FormatInt(r.Offset, 10))
 	set("read-by", string(m.Name))
-	if !isPutBack(r) {
-		set("first-id", fmt.Sprintf("%.200s", cmp.Or(idInHeaders(r), m.place(r))))
-	} else if first := firstID(r); first != "" { // or else it is not known
+	if first := m.firstIDOf(r); first != "" { // or else it is not known
 		set("first-id", first)
 	}
 	if problem.Code == client.CodeRefused {
@@ -205,6 +203,14 @@ func (m *mapping) deadLetter(r *kgo.Record, problem *client.Error) *kgo.Record {
 		set("refused-key", says(r, "refused-key"))
 	}
 	return letter
+}
+
+// firstIDOf is the [firstID] that a record's letter gets.
+func (m *mapping) firstIDOf(r *kgo.Record) string {
+	if isPutBack(r) {
+		return firstID(r)
+	}
+	return fmt.Sprintf("%.200s", cmp.Or(idInHeaders(r), m.place(r)))
 }
 
 // withoutContents stands in for a dead letter that is too large for its topic.

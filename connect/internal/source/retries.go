@@ -3,7 +3,6 @@ package source
 import (
 	"context"
 	"fmt"
-	"strconv"
 	"strings"
 
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -80,9 +79,7 @@ func (e *ends) readOldLetters(ctx context.Context, replays map[int32]int64) (old
 	}
 	old := oldLetters{replays, map[messageID]bool{}, map[offsetIn]bool{}, map[offsetIn]bool{}}
 	return old, e.ownLetters(ctx, func(letter *kgo.Record) {
-		partition, _ := strconv.ParseInt(says(letter, "partition"), 10, 32)
-		offset, _ := strconv.ParseInt(says(letter, "offset"), 10, 64)
-		at := offsetIn{int32(partition), offset}
+		at := offsetOf(letter)
 		switch s := e.subjectOf(letter); {
 		case s.code == string(client.CodeInvalid) && isRetryOf(s.id, e.own(s.firstID)):
 			old.rejected[at] = true

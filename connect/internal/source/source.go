@@ -47,6 +47,7 @@ type consumer struct {
 	offsets  *offsets
 	rejected *rejections
 	underWay underWay
+	failures failures
 }
 
 // Run sends a topic's records until ctx ends or something fails.
@@ -167,6 +168,11 @@ func (c *consumer) take(ctx context.Context, topic kgo.FetchTopic, producers map
 			} else if bad != nil {
 				c.rejected.add(rejection{item: it, problem: bad})
 				continue
+			} else if failed, err := c.hasFailedBefore(ctx, p, it.Record); err != nil {
+				return err
+			} else if failed {
+				c.answered(it, nil, time.Time{})
+				continue
 			} else if err := c.checkRetry(m); err != nil {
 				return err
 			}
@@ -256,8 +262,11 @@ func (c *consumer) delay(ctx context.Context) error {
 	if c.status.Behind.Set(waited.Seconds()); waited < patience {
 		return nil
 	}
+	if !it.risked.Load() { // it may be one that is not to be sent
+		return fmt.Errorf("offset %d of partition %d waits to be sent, as while the dead letters are read", it.Offset, it.Partition)
+	}
 	m, bad := c.message(it.Record)
-	if m.Ordering, m.Producer = client.AnyOrder, c.producerOf(it); bad != nil || c.checkRetry(m) != nil {
+	if m.Ordering, m.Producer = client.AnyOrder, c.producerOf(it); bad != nil {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
