@@ -3,6 +3,7 @@ package clients_test
 import (
 	"context"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 	"strconv"
@@ -27,6 +28,9 @@ func (m entry) Apply(t *actor.Turn[logbook]) error {
 	switch {
 	case m.ID == "slow":
 		time.Sleep(slow)
+	case m.ID == "stalls":
+		time.Sleep(slow)
+		panic("as told")
 	case m.ID == "fails":
 		panic("as told")
 	case m.ID == "open":
@@ -73,6 +77,26 @@ func shortCasesOfDoubt() (cases []doubtCase) {
 	return cases
 }
 
+// mixedChains has any two troubles in one chain, as a connector or an import may. Each gets its own answer, and stops no other.
+func mixedChains() (cases []doubtCase) {
+	outcomes := map[string]string{
+		"slow": "ok", "early": "not_yet", "bad": "invalid", "odd": "unknown_message", "fails": "handler_failed", "stalls": "handler_failed",
+	}
+	troubles := slices.Sorted(maps.Keys(outcomes))
+	for _, first := range troubles {
+		for _, second := range troubles {
+			if first == second {
+				continue
+			}
+			cases = append(cases, doubtCase{first + " and " + second + " in a chain", []string{
+				"net holds", "begin a1..20 " + first + " b1..4 " + second + " c1..4", "net passes",
+				"await " + first + " -> " + outcomes[first], "await b4 -> ok", "await " + second + " -> " + outcomes[second], "await c4 -> ok",
+			}})
+		}
+	}
+	return cases
+}
+
 func TestCasesOfDoubt(t *testing.T) {
 	t.Parallel()
 	for language, start := range doubters {
@@ -83,7 +107,7 @@ func TestCasesOfDoubt(t *testing.T) {
 			defer reader.Close()
 			sender, places := start(t), make(chan struct{}, 24)
 			var all sync.WaitGroup
-			for i, c := range slices.Concat(writtenCasesOfDoubt(), shortCasesOfDoubt()) {
+			for i, c := range slices.Concat(writtenCasesOfDoubt(), mixedChains(), shortCasesOfDoubt()) {
 				places <- struct{}{}
 				all.Go(func() {
 					t.Run(c.name, func(t *testing.T) {
@@ -204,7 +228,7 @@ func (p *doubtPlay) finish() {
 	for _, c := range p.calls {
 		outcome := c.outcome()
 		told = append(told, c.id+": "+outcome)
-		sound := !slices.Contains([]string{"bad", "odd", "fails"}, c.id)
+		sound := !slices.Contains([]string{"bad", "odd", "fails", "stalls"}, c.id)
 		if (outcome == "ok" || outcome == "unknown") && sound && !slices.Contains(want, c.id) {
 			want = append(want, c.id)
 		}

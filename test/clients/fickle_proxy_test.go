@@ -30,6 +30,10 @@ type fickleProxy struct {
 	copies  []*http.Request
 }
 
+var rejections = map[string]api.Code{
+	"loses": api.CodeUnavailable, "401": api.CodeUnauthenticated, "403": api.CodeForbidden, "421": api.CodeWrongCluster,
+}
+
 func newFickleProxy(t *testing.T, node string) *fickleProxy {
 	p := &fickleProxy{nodeURL: node, node: httputil.NewSingleHostReverseProxy(must.Get(url.Parse(node))), mode: "passes"}
 	p.node.ErrorHandler = func(w http.ResponseWriter, _ *http.Request, _ error) { w.WriteHeader(http.StatusBadGateway) }
@@ -82,10 +86,13 @@ func (p *fickleProxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	body, _ := io.ReadAll(r.Body)
 	send := r.Clone(context.Background()) // it may arrive after its sender has left
 	send.Body = io.NopCloser(bytes.NewReader(body))
-	code, stopped := map[string]api.Code{"loses": api.CodeUnavailable, "401": api.CodeUnauthenticated, "403": api.CodeForbidden}[p.fateOf(send)]
+	code, stopped := rejections[p.fateOf(send)]
 	if !stopped {
 		p.node.ServeHTTP(w, send)
 		return
+	}
+	if code == api.CodeWrongCluster {
+		w.Header().Set(api.HeaderSeenHistory, "1") // as after a forced recovery
 	}
 	w.WriteHeader(code.Status())
 	_ = json.NewEncoder(w).Encode(api.Errorf(code, "as told"))
