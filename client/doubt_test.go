@@ -92,6 +92,35 @@ func TestMessagesQueuedBehindABlockAreAnswered(t *testing.T) {
 	})
 }
 
+// Those behind b are on their first attempts, in its batch, when its rejection blocks the line.
+func TestMessagesThatHearUnknownBehindABlockKeepTheirPlaces(t *testing.T) {
+	inWorld(t, client.Config{}, func(w *world) {
+		w.Play(standin.Script{Before: func(int, *api.Send) *api.Error { return standin.Hang }})
+		doubted := w.chain("box", "a", "b")
+		time.Sleep(5 * time.Second)
+		behind := w.chain("box", "c", "d", "e")
+		w.Play(standin.Script{Before: func(_ int, s *api.Send) *api.Error {
+			if s.ID == "a" {
+				return nil
+			}
+			return scripted(api.CodeUnauthenticated)
+		}})
+		doubted[1].want(unknown(api.CodeUnauthenticated))
+		want := []string{"a", "b"}
+		for _, s := range behind {
+			if errors.Is(s.wait().err, client.ErrUnknown) {
+				want = append(want, s.id)
+			}
+		}
+		if len(want) == 2 {
+			w.Fatal("none was under way")
+		}
+		w.Play(standin.Script{})
+		w.chain("box", "next")[0].want(nil)
+		w.wantTurns("box", append(want, "next")...)
+	})
+}
+
 // The message ahead of it may be applied at any time, and the one behind must still wait.
 func TestRejectedMessageInDoubtKeepsItsPlaceInMidLine(t *testing.T) {
 	inWorld(t, client.Config{}, func(w *world) {

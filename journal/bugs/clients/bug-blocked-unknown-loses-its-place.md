@@ -8,6 +8,6 @@
 
 **Fix.** `call.fail` gives the error and sets the mark, for both. See [the decision](../../decisions/617-one-file-of-cases-of-doubt.md).
 
-**Test.** `TestCasesOfDoubt`, on all three clients: "those behind a blocked message keep their places if they hear unknown".
+**Test.** `TestMessagesThatHearUnknownBehindABlockKeepTheirPlaces`. A case in the clients' common file did not show it: a proxy cannot time its 401 so finely.
 
 **Cost.** Those messages keep their room until the line opens.
