@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -21,7 +20,8 @@ import (
 // old the turn at its position is. Unless that shows it to be from before the watch, the question is asked again.
 const (
 	askedAtOnce = 5
-	// After so many such answers, the link itself is slow. Later questions allow for the quickest trip, and so may start early.
+	// After so many such answers, the link itself is slow, and later questions look askAgainWithin further back.
+	// So a watch starts within that time of its call, either way, or it fails.
 	exactPeeks, maxPeeks = 3, 8
 	// Attempts that fail at once, as on a connection that was dead, are repeated for so long.
 	askAgainWithin, askAgainAfter = 250 * time.Millisecond, 50 * time.Millisecond
@@ -42,12 +42,10 @@ func (c *Client) nextTurn(ctx context.Context, of ident.Actor) (place, error) {
 
 // peek asks one node where an actor was as its watch began.
 func (c *Client) peek(ctx context.Context, n *node, of ident.Actor, began time.Time) (place, error) {
-	quickest := time.Duration(math.MaxInt64)
 	for peeks := range maxPeeks {
-		w, left := &watch{Client: c, path: watchPath(of) + "?peek=true"}, time.Now()
-		ago := left.Sub(began)
+		w, ago := &watch{Client: c, path: watchPath(of) + "?peek=true"}, time.Since(began)
 		if peeks >= exactPeeks {
-			ago += quickest
+			ago += askAgainWithin
 		}
 		if ago > askAgainWithin {
 			w.path, w.late = fmt.Sprintf("%s&ago_ms=%d", w.path, ago.Milliseconds()), true
@@ -55,7 +53,6 @@ func (c *Client) peek(ctx context.Context, n *node, of ident.Actor, began time.T
 		if _, err := w.follow(ctx, n, false); err != nil || w.age == nil || time.Since(began) <= *w.age+askAgainWithin {
 			return w.place, err
 		}
-		quickest = min(quickest, time.Since(left))
 	}
 	return place{}, fmt.Errorf("the answers of %s come too late", n.url)
 }

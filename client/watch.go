@@ -26,9 +26,8 @@ const watchBeat = 3 * time.Second
 // nodes fail meanwhile. To see a state and all that follows it, [Client.Read] it
 // and use [Client.WatchAfterRead].
 //
-// The next turn is as the first node to answer sees it, within about a quarter of a second after the
-// iteration begins. A Client that is farther than that may begin up to a round trip before it instead.
-// Several nodes are asked at once. If none answers that attempt, the watch ends with an
+// The next turn is as of when the iteration begins, give or take about a quarter of a second.
+// Several nodes are asked at once. If none can say so precisely, the watch ends with an
 // [Error] of status 503, since to begin later could skip turns. One from a position keeps trying.
 //
 // The sequence ends only with an error: that of ctx, say, or one with

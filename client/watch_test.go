@@ -55,6 +55,52 @@ func (s smallNodes) RoundTrip(r *http.Request) (*http.Response, error) {
 	return answer.Result(), nil
 }
 
+// farNode has an actor that takes a turn every millisecond, behind a link that is slow one way.
+type farNode struct {
+	born     time.Time
+	up, down time.Duration
+	start    *atomic.Int64 // the position after which the watch has asked to begin
+}
+
+func (n farNode) RoundTrip(r *http.Request) (*http.Response, error) {
+	answer := httptest.NewRecorder()
+	if !r.URL.Query().Has("peek") {
+		if last, err := strconv.Atoi(r.Header.Get(api.HeaderLastEvent)); err == nil {
+			n.start.Store(int64(last))
+		}
+		http.Error(answer, `{"status": 410, "code": "expired"}`, http.StatusGone)
+		return answer.Result(), nil
+	}
+	time.Sleep(n.up)
+	agoMs, _ := strconv.ParseInt(r.URL.Query().Get("ago_ms"), 10, 64)
+	answer.Header().Set(api.HeaderLookedBack, "true")
+	answer.Header().Set(api.HeaderAge, fmt.Sprint(agoMs))
+	fmt.Fprintf(answer, "id: %d\n\n", time.Since(n.born).Milliseconds()-agoMs)
+	time.Sleep(n.down)
+	return answer.Result(), nil
+}
+
+func TestWatchOfABusyActorStartsNearItsCallOrFails(t *testing.T) {
+	const ms = time.Millisecond
+	for _, trip := range []time.Duration{100 * ms, 300 * ms, 490 * ms, 600 * ms, 2000 * ms} {
+		for _, up := range []time.Duration{0, trip / 2, trip} {
+			synctest.Test(t, func(t *testing.T) {
+				const before = 10_000 // turns
+				node := farNode{time.Now().Add(-before * ms), up, trip - up, new(atomic.Int64)}
+				c, err := client.New(client.Config{URLs: []string{"http://a"}, Transport: node})
+				must.Do(t, err)
+				defer c.Close()
+				for _, err = range c.Watch(t.Context(), "shipment", "box", 0) {
+				}
+				began, off := api.HasCode(err, api.CodeExpired), node.start.Load()-before
+				if began != (trip < 500*ms) || began && max(off, -off) > 250 {
+					t.Errorf("%v there and %v back: it is off by %d ms, and ended with %v", up, trip-up, off, err)
+				}
+			})
+		}
+	}
+}
+
 func TestBugCrowdOfWatchesFailsOnASoundCluster(t *testing.T) {
 	for _, nodes := range []smallNodes{{room: 1200}, {room: 2000, paused: "a"}, {room: 2000, paused: "a", old: true}} {
 		synctest.Test(t, func(t *testing.T) {

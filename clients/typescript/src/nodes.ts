@@ -26,7 +26,8 @@ const maxExtraAttempts = 4;
 const silenceSteps = 8; // of a stream: more than the turns of the event loop that it takes to connect and be answered
 const askedAtOnce = 5; // nodes, for where a watch starts
 const askAgainWithinMs = 250; // if they fail at once, as on a connection that was dead
-// After so many answers that came too late, the link itself is slow. Later questions allow for the quickest trip.
+// After so many answers that came too late, the link itself is slow. Later questions look askAgainWithinMs further
+// back. So a watch starts within that time of its call, either way, or it fails.
 const [exactPeeks, maxPeeks] = [3, 8];
 
 /** A request about one actor. */
@@ -135,10 +136,8 @@ export class Nodes {
   nextTurn(request: ActorRequest, limit: Limit): Promise<{ next: number; recoveries: number }> {
     const began = performance.now();
     const peek = async (node: Node, signal: AbortSignal) => {
-      let quickestMs = Infinity;
       for (let peeks = 0; peeks < maxPeeks; peeks++) {
-        const left = performance.now();
-        const agoMs = Math.floor(left - began + (peeks >= exactPeeks ? quickestMs : 0));
+        const agoMs = Math.floor(performance.now() - began + (peeks >= exactPeeks ? askAgainWithinMs : 0));
         const late = agoMs > askAgainWithinMs;
         const asked = late ? { ...request, path: `${request.path}&ago_ms=${agoMs}` } : request;
         const stream = await Stream.open(node, asked, this.#heartbeat(signal));
@@ -146,7 +145,6 @@ export class Nodes {
         await stream.close();
         if (late && !stream.lookedBack) throw new Problem(503, "unavailable", "a node of an earlier release cannot say where the actor was");
         if (stream.ageMs === undefined || came - began <= stream.ageMs + askAgainWithinMs) return stream;
-        quickestMs = Math.min(quickestMs, came - left);
       }
       throw new Problem(503, "unavailable", "the node's answers come too late");
     };

@@ -10,4 +10,4 @@
 
 **Test.** `testWatchWhoseQuestionIsLateOnItsWay`, on all three clients.
 
-**Cost.** A read of the history for each such question. A client that stays over 250 ms from a busy actor asks four times, and may start a round trip early.
+**Cost.** A read of the history for each such question. A client that stays over 250 ms from a busy actor asks four times, and may start that much early. Beyond 500 ms its watch fails, and must follow a read.

@@ -31,7 +31,8 @@ BLIND_UPLOAD = 5.0
 MAX_EXTRA_ATTEMPTS = 4
 ASKED_AT_ONCE = 5  # nodes, for where a watch starts
 ASK_AGAIN_WITHIN = 0.25  # seconds, if they fail at once, as on a connection that was dead
-# After so many answers that came too late, the link itself is slow. Later questions allow for the quickest trip.
+# After so many answers that came too late, the link itself is slow. Later questions look ASK_AGAIN_WITHIN further
+# back. So a watch starts within that time of its call, either way, or it fails.
 EXACT_PEEKS, MAX_PEEKS = 3, 8
 RETRYABLE = {"overloaded", "handler_failed", "unavailable", "minority"}
 
@@ -143,10 +144,8 @@ class Nodes:
         began = time.monotonic()
 
         def peek(node: Node) -> Place:
-            quickest = math.inf
             for peeks in range(MAX_PEEKS):
-                left = time.monotonic()
-                ago = left - began + (quickest if peeks >= EXACT_PEEKS else 0)
+                ago = time.monotonic() - began + (ASK_AGAIN_WITHIN if peeks >= EXACT_PEEKS else 0)
                 late = ago > ASK_AGAIN_WITHIN
                 asked = replace(request, path=f"{request.path}&ago_ms={int(ago * 1000)}") if late else request
                 with closing(Stream(node, asked, self._beat, None)) as stream:
@@ -154,7 +153,6 @@ class Nodes:
                         raise Problem(503, "unavailable", "a node of an earlier release cannot say where the actor was")
                     if stream.age is None or time.monotonic() - began <= stream.age + ASK_AGAIN_WITHIN:
                         return stream.next, stream.recoveries
-                quickest = min(quickest, time.monotonic() - left)
             raise Problem(503, "unavailable", "the node's answers come too late")
 
         return self._at_once(
