@@ -94,3 +94,24 @@ func TestACrowdAtAMembersAddressLeavesRoomForANewNode(t *testing.T) {
 		t.Error("the new node was closed")
 	}
 }
+
+func TestAFloodFromFewNetworksPushesOutOnlyItself(t *testing.T) {
+	spoken := accepted(t, "x")
+	for name, c := range map[string]struct {
+		node  string
+		flood func(int) string
+	}{
+		"a new node, and one address":         {"10.0.0.2", func(int) string { return "10.0.0.9" }},
+		"a new node, and a hundred":           {"10.0.0.2", func(i int) string { return fmt.Sprint("10.0.9.", i%100) }},
+		"a new node, and one network of IPv6": {"fd00:1::2", func(i int) string { return fmt.Sprintf("fd00:9::%x", i) }},
+	} {
+		lobby, node := newPeerLobby(env.MaxLobby, inRoster), &caller{Conn: spoken, ip: c.node}
+		lobby.enter(node)
+		for i := range 3000 {
+			lobby.enter(&caller{Conn: spoken, ip: c.flood(i)})
+		}
+		if node.closed {
+			t.Errorf("%s: the node was closed", name)
+		}
+	}
+}

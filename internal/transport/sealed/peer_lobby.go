@@ -10,7 +10,7 @@ import (
 // peerLobby holds the connections of a port for peers that have yet to prove that they are nodes.
 //
 // It never makes the accept loop wait, since a peer that waits in the kernel behind thousands of strangers gives up.
-// When it is full, the oldest stranger is closed. So a flood may push a stranger out before it can answer a
+// When it is full, a stranger is closed. So a flood from very many addresses may push one out before it can answer a
 // [challenge], but not a caller from an address in the roster: those make room only while they hold over half of the
 // places. That bounds what a process without the key can hold from a node's own machine.
 type peerLobby struct {
@@ -18,12 +18,21 @@ type peerLobby struct {
 	inRoster func(netip.Addr) bool // or nil
 
 	mu                 sync.Mutex
-	members, strangers list.List // of *guest, oldest first
+	members, strangers list.List // of *peerGuest, oldest first
 	places             map[net.Conn]*list.Element
+	held               map[netip.Prefix]int // places, by source
 }
 
+type peerGuest struct {
+	guest
+	source netip.Prefix // its address, or in IPv6 its network, since one machine has all of that
+}
+
+// fewPlaces is as many as one node needs at once.
+const fewPlaces = 4
+
 func newPeerLobby(size int, inRoster func(netip.Addr) bool) *peerLobby {
-	return &peerLobby{size: size, inRoster: inRoster, places: map[net.Conn]*list.Element{}}
+	return &peerLobby{size: size, inRoster: inRoster, places: map[net.Conn]*list.Element{}, held: map[netip.Prefix]int{}}
 }
 
 func (l *peerLobby) enter(c net.Conn) {
@@ -39,11 +48,14 @@ func (l *peerLobby) enter(c net.Conn) {
 		l.remove(leaver)
 		leaver.Close()
 	}
-	l.places[c] = queue.PushBack(&guest{conn: c})
+	address := from.Addr().Unmap()
+	source, _ := address.Prefix(min(address.BitLen(), 64)) // which is zero if it has none
+	l.places[c] = queue.PushBack(&peerGuest{guest{conn: c}, source})
+	l.held[source]++
 }
 
 // leaver chooses who makes room. Among the older half of a queue, one that has sent nothing goes first:
-// an honest caller speaks at once.
+// an honest caller speaks at once. Next comes the oldest from the source that holds most, if that is more than a few.
 func (l *peerLobby) leaver() net.Conn {
 	queue := &l.strangers
 	if l.members.Len() > l.size/2 {
@@ -51,12 +63,18 @@ func (l *peerLobby) leaver() net.Conn {
 	}
 	place := queue.Front()
 	for range queue.Len() / 2 {
-		if g := place.Value.(*guest); g.silent() {
+		if g := place.Value.(*peerGuest); g.silent() {
 			return g.conn
 		}
 		place = place.Next()
 	}
-	return queue.Front().Value.(*guest).conn
+	leaver, most := queue.Front().Value.(*peerGuest), fewPlaces
+	for place := queue.Front(); place != nil; place = place.Next() {
+		if g := place.Value.(*peerGuest); l.held[g.source] > most {
+			leaver, most = g, l.held[g.source]
+		}
+	}
+	return leaver.conn
 }
 
 // leave is for a connection that has proved itself, or has closed. It may be repeated.
@@ -71,5 +89,9 @@ func (l *peerLobby) remove(c net.Conn) {
 		l.members.Remove(place) // a list ignores another's element
 		l.strangers.Remove(place)
 		delete(l.places, c)
+		source := place.Value.(*peerGuest).source
+		if l.held[source]--; l.held[source] == 0 {
+			delete(l.held, source)
+		}
 	}
 }
