@@ -10,6 +10,7 @@ import { DeclarationError, Misfit, NotSent, NotYet, Refusal, Refuse, TimedOut, U
 import { type Answer, Service } from "./messages.js";
 import type { Pipes } from "./pipes.js";
 import { Effects, type Occasion, Turn } from "./turn.js";
+import { framesOf } from "./uncaught.js";
 
 // A frame ends early after so long, or with so many characters of answers. The node sends the rest again.
 const FRAME_MS = 20;
@@ -157,11 +158,9 @@ export class Program {
       const log = `a ${typeof error} was thrown, and not an Error`;
       return verdict("F", log, log);
     }
-    const [message, stack] = [String(error.message), String(error.stack)];
+    const message = String(error.message);
     const first = (error instanceof z.core.$ZodError ? z.prettifyError(error) : message).split("\n")[0]!;
-    // A stack begins with the message, whose own lines may look like frames.
-    const frames = stack.slice(stack.indexOf(message) + message.length).split("\n");
-    const trace = frames.filter((frame) => frame.startsWith("    at ")).join("\n");
+    const trace = framesOf(error);
     if (error instanceof Misfit) return verdict("F", first, first.split(":")[0], trace);
     const name = error.constructor.name;
     return verdict("F", first ? `${name}: ${first}` : name, name, trace);

@@ -10,6 +10,7 @@ import { stubs } from "./messages.js";
 import { printAtOnce } from "./output.js";
 import { Closed, type Frame, HEAD, OutOfStep, Pipes } from "./pipes.js";
 import { type Part, Program } from "./program.js";
+import { withholdMessages } from "./uncaught.js";
 import { watch } from "./watchdog.js";
 
 const [FROM_NODE, TO_NODE, STEP_FILE, LIFELINE] = [3, 4, 5, 6];
@@ -31,6 +32,7 @@ export function serve(...parts: Part[]): void {
   const greeting = hello(program.actors, program.services, stubs, identify());
   delete process.env._KEELHAUL_WORKER;
   printAtOnce();
+  withholdMessages();
   const pipes = new Pipes(FROM_NODE, TO_NODE);
   orExit(() => {
     pipes.send("H", greeting);

@@ -12,11 +12,13 @@ from typing import Any
 
 from ._pipes import CALL, Pipes
 from ._program import Program
+from ._uncaught import report_in_loop
 
 
 def serve_calls(program: Program, pipes: Pipes, kind: bytes, content: bytes) -> None:
     """Takes the first frame, which has been read already. It never returns."""
     loop = asyncio.new_event_loop()
+    loop.set_exception_handler(report_in_loop)
     asyncio.set_event_loop(loop)
     tasks: dict[bytes, asyncio.Task[bytes]] = {}
 

@@ -19,6 +19,7 @@ from ._build import WORKER, identify
 from ._messages import Service, stubs
 from ._pipes import HELLO, STEPS, OutOfStep, Pipes
 from ._program import Program
+from ._uncaught import withhold_texts
 
 _FILES = (3, 4, 5)  # from the node, to it, and for the number of the step
 
@@ -35,6 +36,7 @@ def serve(*parts: Actor[Any] | Service[Any, Any]) -> NoReturn:
         sys.stdout.reconfigure(line_buffering=True)
     hello |= identify({getattr(handler.run, "__module__", "") for _, handler in program.handlers})
     del os.environ[WORKER]
+    withhold_texts()
     gc.freeze()
     try:
         _work(program, hello, *_FILES)
