@@ -27,6 +27,7 @@
 //   - [scheduler] is the queue's policy, a state machine without clock or locks: who is
 //     next, how much a round lets out, and who has waited too long.
 //   - [Queue] drives it.
+//   - [Gates] bounds the runs of the application's code that compute at once.
 //   - [Budget] bounds the bytes that work holds, and keeps any one holder from taking all.
 //   - Package window is the sender's side. Answers say how long their requests waited, and the
 //     window keeps that short, so that a busy node seldom has to spend time on refusing.

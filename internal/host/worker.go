@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/host/guard"
 	"github.com/keelhaul/keelhaul/internal/host/invoke"
@@ -95,6 +96,7 @@ type worker struct {
 	call  invoke.Call
 	shard *shard
 	owner callOwner
+	gate  *admission.Gate
 	stage atomic.Int32
 }
 
@@ -118,7 +120,15 @@ var errOverran = errors.New("the application overran")
 // run makes w.call. After errOverran, the owner is another goroutine's.
 func (w *worker) run(sh *shard, owner callOwner) (r invoke.Return, err error) {
 	ctx := sh.session.Context()
-	if r, err = sh.Guard.Divert(ctx, &w.call, sh.TurnTimeout); err != guard.ErrHere {
+	gate, waited, err := sh.Guard.Pace(ctx, &w.call)
+	if w.job != nil {
+		w.job.run.began += waited // which is no part of the handler's cost
+	}
+	if err == nil {
+		r, err = sh.Guard.Divert(ctx, &w.call, sh.TurnTimeout)
+	}
+	if err != guard.ErrHere {
+		gate.Leave()
 		w.forget()
 		return r, err
 	} else if w.call.Redate != nil {
@@ -127,7 +137,7 @@ func (w *worker) run(sh *shard, owner callOwner) (r invoke.Return, err error) {
 
 	w.stage.Store(beforeBody)
 	w.vacate, w.call.Input.BodyRead = w.call.Input.BodyRead, w.bodyRead
-	w.shard, w.owner = sh, owner
+	w.shard, w.owner, w.gate = sh, owner, gate
 	sh.term.Count(+1)
 	w.alarm.set(sh.TurnTimeout)
 	returned := false
@@ -137,9 +147,11 @@ func (w *worker) run(sh *shard, owner callOwner) (r invoke.Return, err error) {
 			w.countHung(-1)
 			r, err = invoke.Return{}, errOverran
 		case !returned: // nothing can stop runtime.Goexit
+			gate.Leave()
 			sh.term.Count(-1)
 			go owner.takeOver(invoke.ErrGoexit)
 		default:
+			gate.Leave()
 			sh.term.Count(-1)
 			w.forget()
 		}
@@ -173,6 +185,7 @@ func (w *worker) leaveBody() {
 func (w *worker) overrun() {
 	term := w.shard.term
 	w.countHung(+1)
+	w.gate.Leave()
 	term.Count(-1)
 	w.owner.takeOver(errOverran)
 }

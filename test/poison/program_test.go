@@ -11,6 +11,7 @@ import (
 	"log"
 	"os"
 	"runtime"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -82,6 +83,13 @@ func (b Bug) bite() error {
 		for {
 			hoard = append(hoard, bytes.Repeat([]byte{1}, 1<<20))
 		}
+	case "compute":
+		defer computing.Add(-1)
+		if runs := computing.Add(1); int(runs) > runtime.GOMAXPROCS(0)+1 {
+			return fmt.Errorf("%d runs share the processors", runs)
+		}
+		for began := time.Now(); time.Since(began) < 60*time.Millisecond; {
+		}
 	case "spin":
 		for {
 			_ = time.Now()
@@ -90,7 +98,10 @@ func (b Bug) bite() error {
 	return nil
 }
 
-var hoard [][]byte
+var (
+	hoard     [][]byte
+	computing atomic.Int32
+)
 
 func recurse(n int) int {
 	if n < 0 {

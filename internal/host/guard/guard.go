@@ -34,6 +34,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
 
+	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/env"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
@@ -71,6 +72,7 @@ type Guard struct {
 	peers    *peers
 	overruns *overruns
 	readers  *readers // nil if bodies need no place
+	gates    *admission.Gates[invoke.Code]
 
 	// A handler's crash must not fail a provider's attempt. And a suspect, which is a call that goes to a worker for
 	// what it or its like has done, must not hold up all others each time that it is tried.
@@ -112,7 +114,7 @@ func Open(c Config) *Guard {
 	metrics := promauto.With(c.Env.Metrics)
 	g := &Guard{
 		cfg: c, ledger: openLedger(c), overruns: newOverruns(), crashes: map[invoke.Code]crash{},
-		complaint: rate.Sometimes{Interval: time.Minute},
+		gates: admission.NewGates[invoke.Code](c.Cores), complaint: rate.Sometimes{Interval: time.Minute},
 		calls: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "keelhaul_worker_calls_total", Help: "Calls of Go code that ran in a worker.",
 		}),
@@ -157,18 +159,49 @@ var ErrHere = errors.New("the call is to run in the node")
 // must go on to [Guard.Run]. timeout is what the call is allowed there. Any other error is that of
 // [invoke.Program.Run], or of ctx.
 func (g *Guard) Divert(ctx context.Context, c *invoke.Call, timeout time.Duration) (invoke.Return, error) {
+	if p := g.poolsFor(c); p != nil {
+		return g.runIn(ctx, *p, c, timeout)
+	} else if !g.readers.admit(ctx, g.cfg.Program, c) {
+		return g.runIn(ctx, g.suspects, c, timeout)
+	}
+	return invoke.Return{}, ErrHere
+}
+
+// Pace comes before [Guard.Divert], and has a call that is for the node wait at its code's gate. It returns the gate
+// that must be left after the call, which may be nil, and how long it has waited. It fails only with ctx.
+func (g *Guard) Pace(ctx context.Context, c *invoke.Call) (_ *admission.Gate, waited time.Duration, _ error) {
+	if g.gates == nil || g.cfg.Program.InWorker(c.Code) || g.cfg.Launch != nil && g.poolsFor(c) != nil {
+		return nil, 0, nil
+	}
+	gate := g.gates.Of(c.Code)
+	if gate.TryEnter() {
+		return gate, 0, nil
+	}
+	began := time.Now()
+	if err := gate.Enter(ctx, func() {}); err != nil {
+		return nil, time.Since(began), err
+	}
+	if g.cfg.Launch != nil && g.poolsFor(c) != nil { // one before it has overrun
+		gate.Leave()
+		gate = nil
+	}
+	return gate, time.Since(began), nil
+}
+
+// poolsFor returns nil if the call's code may run in the node.
+func (g *Guard) poolsFor(c *invoke.Call) *pools {
 	verdict := g.ledger.verdict.Load()
 	calm := verdict == nil && !c.Crashed && !c.Hung && !g.overruns.any()
 	switch {
 	case !calm && g.cfg.Program.InWorker(c.Code):
 	case !calm && (c.Crashed || c.Hung || verdict.singlesOut(c)):
-		return g.runIn(ctx, g.suspects, c, timeout)
+		return &g.suspects
 	case verdict.coversAll():
-		return g.runIn(ctx, g.common, c, timeout)
-	case !calm && g.overruns.of(c.Code) > 0, !g.readers.admit(ctx, g.cfg.Program, c):
-		return g.runIn(ctx, g.suspects, c, timeout)
+		return &g.common
+	case !calm && g.overruns.of(c.Code) > 0:
+		return &g.suspects
 	}
-	return invoke.Return{}, ErrHere
+	return nil
 }
 
 var errNoLaunch = errors.New("the program has not set Node.Isolate")

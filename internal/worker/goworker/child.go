@@ -187,6 +187,7 @@ func (c *child) exchange(ctx context.Context, t *trip) (err error) {
 	defer limit.look.Stop()
 
 	next := &request{Number: number, Begin: beginOf(t.call)}
+	next.Begin.Timeout = t.timeout
 	var cancelled <-chan struct{}
 	for requests := c.requests; ; {
 		if next.Begin != nil && t.call.Role == invoke.Provider {
@@ -209,7 +210,7 @@ func (c *child) exchange(ctx context.Context, t *trip) (err error) {
 				return err
 			}
 			limit.extend(r.Scan)
-			requests, next = c.requests, &request{Number: number, Page: read(ctx, t.call.Input.Rows, r.Scan)}
+			requests, next = c.requests, &request{Number: number, Page: t.answer(ctx, r.Scan)}
 		case <-c.ended:
 			if len(responses) == 0 { // or it has answered first
 				return c.exit
@@ -236,10 +237,20 @@ func (c *child) unregister(number uint64) {
 	delete(c.calls, number)
 }
 
-func read(ctx context.Context, rows app.Rows, s *scan) *page {
+func (t *trip) answer(ctx context.Context, s *scan) *page {
+	in := &t.call.Input
 	if err := ctx.Err(); err != nil {
 		return &page{Err: err.Error()}
+	} else if s.InLine == 0 {
+		return read(in.Rows, s)
 	}
+	if s.Redate && t.call.Redate != nil {
+		t.call.Redate(in)
+	}
+	return &page{Now: in.Now, Beat: in.Beat}
+}
+
+func read(rows app.Rows, s *scan) *page {
 	p, size := new(page), 0
 	err := rows.Scan(s.From, s.To, func(r app.Row) bool {
 		p.Rows, size = append(p.Rows, r), size+rowOverhead+len(r.Name)+len(r.Value)

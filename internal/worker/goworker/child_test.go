@@ -28,7 +28,7 @@ func TestASeizedChildFailsNoBystander(t *testing.T) {
 					time.Sleep(time.Minute)
 				}
 				return app.Output{}, nil
-			}}}}}}, nil, deep.Load)
+			}}}}}}, nil, nil, deep.Load)
 			return pipeProcess{near}, nil
 		})
 		run := func(body string) error {

@@ -32,6 +32,7 @@ func (l *limit) extend(s *scan) {
 		l.look.Reset(l.until)
 		return
 	}
+	l.left += s.InLine
 	more := min(s.Waited, l.timeout/2-l.earned)
 	l.left, l.earned = l.left+more, l.earned+more
 }

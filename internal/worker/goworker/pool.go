@@ -8,7 +8,7 @@
 //	pool.go     which worker gets a call, and that search
 //	group.go    the workers in which calls are repeated
 //	child.go    the node's side of one worker, with limit.go
-//	serve.go    the worker's side, with rows.go
+//	serve.go    the worker's side, with rows.go and place.go
 //	wire.go     what passes between them
 //	process.go  a worker as a process of this machine
 package goworker

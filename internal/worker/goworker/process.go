@@ -19,6 +19,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/host/invoke"
 )
 
@@ -132,10 +133,11 @@ func Main(p invoke.Program, random *rand.Rand, memory int64) {
 	}
 	runtime.GC()
 	go limitHeap(heapBytes(), memory)
+	gates := admission.NewGates[invoke.Code](runtime.GOMAXPROCS(0))
 	serve(struct {
 		io.Reader
 		io.Writer
-	}{bufio.NewReaderSize(os.NewFile(3, "requests"), pipeBytes), os.NewFile(4, "responses")}, p, random, hasDeepStack)
+	}{bufio.NewReaderSize(os.NewFile(3, "requests"), pipeBytes), os.NewFile(4, "responses")}, p, random, gates, hasDeepStack)
 	os.Exit(0)
 }
 

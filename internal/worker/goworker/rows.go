@@ -1,6 +1,7 @@
 package goworker
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"slices"
@@ -28,6 +29,7 @@ const (
 type parentRows struct {
 	server *server
 	number uint64
+	place  *place
 	waited time.Duration // for the last page
 	trips  int           // that Get has made
 	ahead  []span        // oldest first
@@ -121,11 +123,17 @@ func (p *parentRows) renew() error {
 }
 
 func (p *parentRows) fetch(s scan) (page, error) {
+	p.place.leave()
 	asked := time.Now()
-	defer func() { p.waited = time.Since(asked) }()
+	s.Waited = p.waited
+	got, err := p.ask(s)
+	p.waited = time.Since(asked)
+	return got, cmp.Or(p.place.enter(nil), err)
+}
+
+func (p *parentRows) ask(s scan) (page, error) {
 	pages := make(chan page, 1)
 	p.server.scans.Store(p.number, pages)
-	s.Waited = p.waited
 	p.server.respond(&response{Number: p.number, Scan: &s})
 	select {
 	case got := <-pages:

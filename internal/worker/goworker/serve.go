@@ -8,6 +8,7 @@ import (
 	"runtime/metrics"
 	"sync"
 
+	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/host/invoke"
 )
@@ -15,7 +16,7 @@ import (
 // Serve is the worker's side. It makes the calls that come over conn, each on a
 // goroutine of its own, until conn is closed. random must be safe for concurrent use.
 func Serve(conn io.ReadWriter, p invoke.Program, random *rand.Rand) {
-	serve(conn, p, random, func() bool { return false })
+	serve(conn, p, random, nil, func() bool { return false })
 }
 
 // deepStacks is far more than sound calls need, and a small part of what a stack may grow to.
@@ -28,11 +29,11 @@ func hasDeepStack() bool {
 	return stacks[0].Value.Uint64() > deepStacks
 }
 
-func serve(conn io.ReadWriter, p invoke.Program, random *rand.Rand, deepStack func() bool) {
+func serve(conn io.ReadWriter, p invoke.Program, random *rand.Rand, gates *admission.Gates[invoke.Code], deepStack func() bool) {
 	ctx, stop := context.WithCancel(context.Background())
 	defer stop()
 	s := &server{
-		program: p, random: random, deepStack: deepStack,
+		program: p, random: random, gates: gates, deepStack: deepStack,
 		responses: make(chan *response, queued), idle: make(chan func()), stopped: ctx.Done(),
 	}
 	go transmit(conn, s.responses, s.stopped)
@@ -58,6 +59,7 @@ func serve(conn io.ReadWriter, p invoke.Program, random *rand.Rand, deepStack fu
 type server struct {
 	program   invoke.Program
 	random    *rand.Rand
+	gates     *admission.Gates[invoke.Code]
 	deepStack func() bool
 	responses chan *response
 	idle      chan func() // to the goroutines that have no call
@@ -122,7 +124,15 @@ func (s *server) run(ctx context.Context, number uint64, b *begin) {
 	}
 	call, rows := b.call(), &parentRows{server: s, number: number}
 	call.Input.Rows, call.Input.Renew, call.Input.Rand = rows, rows.renew, s.random
-	var err error
+	if s.gates != nil && b.Code.Role != invoke.Provider && b.Code != (invoke.Code{}) {
+		rows.place = &place{gate: s.gates.Of(b.Code), timeout: b.Timeout, ask: rows.ask}
+		defer rows.place.leave()
+	}
+	err := rows.place.enter(&call.Input)
+	if err != nil {
+		r.Failure = invoke.Failuref(invoke.Held, "it waited for a processor, and is no longer wanted: %v", err)
+		return
+	}
 	r.Return, err = s.program.Run(ctx, call)
 	r.Failure, _ = err.(*invoke.Failure)
 	r.Refusal, _ = err.(*app.Refusal)

@@ -45,6 +45,8 @@ type begin struct {
 
 	// Deadline, unless zero, is that of a provider's context.
 	Deadline time.Time
+	// Timeout is the call's time limit, which the node keeps.
+	Timeout time.Duration
 }
 
 func beginOf(c *invoke.Call) *begin {
@@ -101,12 +103,19 @@ type scan struct {
 	Bytes    int           // or once they take so much room
 	Waited   time.Duration // by the call, for the answer to its last scan
 	Renew    bool          // the call's time starts again, as [app.Input] has it
+
+	// InLine, unless zero, is how long the call has waited for a processor since it last said so. It wants no rows.
+	InLine time.Duration
+	Redate bool // with InLine: it is about to begin, and wants the time
 }
 
 type page struct {
 	Rows []app.Row
 	Full bool   // there may be more after these
 	Err  string // why the row after these could not be read
+
+	Now  time.Time // for [scan.Redate]
+	Beat app.Beat
 }
 
 // pipeBytes is what a pipe holds.
