@@ -66,6 +66,12 @@ func In(store objects.Store) *Archive {
 	return &Archive{store, encoder, decoder}
 }
 
+// Marked confines a folder to where it has a mark. A request that would reach any other
+// fails with [ErrNoMark].
+func Marked(store objects.Store, mark string) objects.Store {
+	return objects.OnlyWith(store, "marks/"+mark, ErrNoMark)
+}
+
 // Object names a stored file, and proves it.
 type Object struct {
 	Name   string `json:"name"`

@@ -37,7 +37,7 @@ func (p *place) open(ctx context.Context, settings api.Archiving) (*archive.Arch
 		if err != nil {
 			return nil, err
 		}
-		o = opened{mark: settings.Mark, archive: archive.In(store)}
+		o = opened{mark: settings.Mark, archive: archive.In(archive.Marked(store, settings.Mark))}
 	} else if time.Since(o.seenAt) < lookEvery {
 		return o.archive, nil
 	}

@@ -3,6 +3,7 @@ package objects
 import (
 	"cmp"
 	"context"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"os"
@@ -11,14 +12,15 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/config"
-	"github.com/minio/minio-go/v7/pkg/credentials"
 )
 
 // awsSettings say where S3 is, and who we are to it.
 type awsSettings struct {
 	endpoint    string
 	region      string // empty if the store is to be asked
-	credentials *credentials.Credentials
+	credentials aws.CredentialsProvider
+	key         aws.Credentials // the first that they gave
+	authorities *x509.CertPool  // nil for those of the system
 }
 
 const (
@@ -37,13 +39,17 @@ func loadAWSSettings(ctx context.Context) (awsSettings, error) {
 	if err != nil {
 		return awsSettings{}, fmt.Errorf("cannot read the settings of AWS: %w", err)
 	}
-	if _, err := loaded.Credentials.Retrieve(ctx); err != nil {
+	key, err := loaded.Credentials.Retrieve(ctx)
+	if err != nil {
 		return awsSettings{}, fmt.Errorf("%w: %w", errNoCredentials, err)
 	}
 	settings := awsSettings{
 		endpoint:    cmp.Or(endpointForS3(ctx, loaded), aws.ToString(loaded.BaseEndpoint), "https://s3.amazonaws.com"),
-		credentials: credentials.New(awsCredentials{loaded.Credentials}),
+		credentials: loaded.Credentials,
+		key:         key,
 	}
+	// The library has put $AWS_CA_BUNDLE, or the profile's ca_bundle, into the client that it was given.
+	settings.authorities = loaded.HTTPClient.(*awshttp.BuildableClient).GetTransport().TLSClientConfig.RootCAs
 	if loaded.Region != anyRegion {
 		settings.region = loaded.Region
 	}
@@ -75,26 +81,4 @@ func endpointForS3(ctx context.Context, loaded aws.Config) string {
 		}
 	}
 	return endpoint
-}
-
-// awsCredentials gives minio-go the credentials that Amazon's library caches and renews.
-type awsCredentials struct{ from aws.CredentialsProvider }
-
-func (c awsCredentials) IsExpired() bool { return true }
-
-func (c awsCredentials) RetrieveWithCredContext(*credentials.CredContext) (credentials.Value, error) {
-	return c.Retrieve()
-}
-
-func (c awsCredentials) Retrieve() (credentials.Value, error) {
-	found, err := c.from.Retrieve(context.Background())
-	if err != nil {
-		return credentials.Value{}, fmt.Errorf("cannot renew the credentials: %w", err)
-	}
-	return credentials.Value{
-		AccessKeyID:     found.AccessKeyID,
-		SecretAccessKey: found.SecretAccessKey,
-		SessionToken:    found.SessionToken,
-		SignerType:      credentials.SignatureV4,
-	}, nil
 }

@@ -102,8 +102,7 @@ source_profile = work
 		settings, err := loadAWSSettings(t.Context())
 		got := fmt.Sprint(err)
 		if err == nil {
-			key := must.Get(settings.credentials.GetWithContext(nil)).AccessKeyID
-			got = settings.endpoint + " " + settings.region + " " + key
+			got = settings.endpoint + " " + settings.region + " " + settings.key.AccessKeyID
 		}
 		if !strings.Contains(got, c.want) {
 			t.Errorf("with %q: got %q, want %q", c.env, got, c.want)

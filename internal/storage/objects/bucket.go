@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 
 	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
 )
 
 // bucket is a store in S3, or in anything that speaks its protocol. It is set up
@@ -24,6 +25,8 @@ type bucket struct {
 	name, prefix string
 	host         string
 	options      minio.Options
+	keys         *keys
+	transport    *http.Transport
 	client       atomic.Pointer[regional]
 }
 
@@ -48,10 +51,14 @@ func openBucket(location string) (Store, error) {
 		return nil, err
 	}
 	transport.DialContext = watched(transport.DialContext)
-	b := &bucket{host: endpoint.Host, options: minio.Options{
-		Transport: transport, Secure: endpoint.Scheme == "https", Creds: settings.credentials,
+	if endpoint.Scheme == "https" && settings.authorities != nil {
+		transport.TLSClientConfig.RootCAs = settings.authorities
+	}
+	b := &bucket{host: endpoint.Host, keys: &keys{from: settings.credentials}, transport: transport}
+	b.options = minio.Options{
+		Transport: transport, Secure: endpoint.Scheme == "https", Creds: credentials.New(b.keys),
 		MaxRetries: 1, // see [persist]
-	}}
+	}
 	b.name, b.prefix, _ = strings.Cut(location, "/")
 	return b, b.moveTo(settings.region)
 }
@@ -66,21 +73,42 @@ func (b *bucket) moveTo(region string) error {
 	return err
 }
 
-// do makes a request until it succeeds, or fails for good. If the bucket is in another region, it goes there.
+// do makes a request until it succeeds, or fails for good.
 func (b *bucket) do(ctx context.Context, request func(minio.Core) error) error {
-	return persist(ctx, func() error {
-		client := b.client.Load()
-		err := request(client.Core)
-		refusal := minio.ToErrorResponse(err)
-		misdirected := refusal.StatusCode == http.StatusMovedPermanently || refusal.StatusCode == http.StatusBadRequest
-		if !misdirected || refusal.Region == "" || refusal.Region == client.region {
+	err := persist(ctx, func() error {
+		key, err := b.keys.fetch(ctx)
+		if err != nil {
 			return err
 		}
-		if err := b.moveTo(refusal.Region); err != nil {
-			return err
+		err = b.inRegion(request)
+		// The answer to a HEAD has no code that would say whether the key is at fault.
+		switch minio.ToErrorResponse(err).StatusCode {
+		case http.StatusBadRequest, http.StatusUnauthorized, http.StatusForbidden:
+			if b.keys.replace(ctx, key) {
+				return b.inRegion(request)
+			}
 		}
-		return request(b.client.Load().Core)
+		return err
 	})
+	if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		b.transport.CloseIdleConnections() // which may all be as dead, and would each cost a request its time
+	}
+	return err
+}
+
+// inRegion makes a request. If the bucket is in another region, it goes there.
+func (b *bucket) inRegion(request func(minio.Core) error) error {
+	client := b.client.Load()
+	err := request(client.Core)
+	refusal := minio.ToErrorResponse(err)
+	misdirected := refusal.StatusCode == http.StatusMovedPermanently || refusal.StatusCode == http.StatusBadRequest
+	if !misdirected || refusal.Region == "" || refusal.Region == client.region {
+		return err
+	}
+	if err := b.moveTo(refusal.Region); err != nil {
+		return err
+	}
+	return request(b.client.Load().Core)
 }
 
 func (b *bucket) key(name string) string { return path.Join(b.prefix, name) }
@@ -196,14 +224,18 @@ func (b *bucket) get(ctx context.Context, name string, limit int64,
 }
 
 func (b *bucket) List(ctx context.Context, dir string) (names []string, err error) {
-	prefix := strings.TrimPrefix(b.key(dir)+"/", "/")
+	prefix := b.key(dir)
+	if prefix != "" && prefix != "/" {
+		prefix += "/"
+	}
 	err = b.do(ctx, func(c minio.Core) error {
 		names = nil
 		for found := range c.Client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: prefix}) {
 			if found.Err != nil {
 				return found.Err
 			}
-			if name := strings.TrimPrefix(found.Key, prefix); name != "" {
+			// Some stores keep a slash at the start of a key, and others drop it.
+			if name := strings.TrimPrefix(strings.TrimPrefix(found.Key, "/"), strings.TrimPrefix(prefix, "/")); name != "" {
 				names = append(names, name)
 			}
 		}
