@@ -38,7 +38,7 @@ func archiveStartCommand(conn *connection, term *terminal) *cobra.Command {
 		Long: `Start has the nodes write to PLACE, with their own credentials, until "archive stop".
 PLACE is s3://BUCKET/PREFIX, or a folder that every node has at the same path. It
 must be empty, or hold this cluster's archive, which then goes on. A flag that is
-left out keeps the value that a running archive has.`,
+left out keeps the value that the archive has.`,
 		Example: "  keelhaul archive start s3://west/parcelwise --keep 14d",
 		Args:    cobra.ExactArgs(1),
 	}

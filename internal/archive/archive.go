@@ -8,6 +8,7 @@
 //	pruned/      how far back the archive still reaches
 //	pins/        the cuts that promotions are about to seal
 //	marks/       by which a node knows that it sees the place that the others do
+//	write-probe  by which a node tests its way to the store
 //	standby      by which a standby asks the cluster to agree to it
 //	stopped/     by which a standby learns that the cluster which it has sealed off works no more
 //
@@ -28,6 +29,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -187,7 +189,22 @@ func (a *Archive) Mark(ctx context.Context, mark string) error {
 	if err := a.store.Probe(ctx); err != nil {
 		return err
 	}
-	_, err := a.put(ctx, "marks/"+mark, []byte(mark))
+	if _, err := a.put(ctx, "marks/"+mark, []byte(mark)); err != nil {
+		return err
+	}
+	marks, err := a.list(ctx, "marks/")
+	if err == nil && !slices.Contains(marks, mark) {
+		err = errors.New("the store does not list a file that it has just taken, so no record would be found")
+	}
+	return err
+}
+
+// WriteProbe is a file that nodes replace, to find out whether they can write.
+const WriteProbe = "write-probe"
+
+// TakesWrites fails unless the store takes a small one.
+func (a *Archive) TakesWrites(ctx context.Context) error {
+	_, err := a.put(ctx, WriteProbe, []byte("\n"))
 	return err
 }
 
@@ -196,9 +213,12 @@ var ErrNoMark = errors.New("the place has been emptied, or is not the same on al
 	"mend that, and run `keelhaul archive start` again")
 
 // Sees fails unless the store has that mark.
-func (a *Archive) Sees(ctx context.Context, mark string) error {
-	_, err := a.read(ctx, "marks/"+mark)
-	if errors.Is(err, ErrDamaged) {
+func (a *Archive) Sees(ctx context.Context, mark string) error { return Sees(ctx, a.store, mark) }
+
+// Sees fails unless a store has that mark.
+func Sees(ctx context.Context, store objects.Store, mark string) error {
+	_, err := (&Archive{store: store}).read(ctx, "marks/"+mark)
+	if errors.Is(err, ErrDamaged) || errors.Is(err, ErrNoMark) {
 		return ErrNoMark
 	}
 	return err

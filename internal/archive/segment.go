@@ -38,8 +38,8 @@ type SegmentWriter struct {
 // Empty reports whether it has no chunk.
 func (w *SegmentWriter) Empty() bool { return len(w.chunks) == 0 }
 
-// Full reports whether it should be stored before more is added.
-func (w *SegmentWriter) Full() bool { return len(w.data) >= objectFull }
+// Full reports whether it should be stored before more is added, if a segment's usual size is halved so many times.
+func (w *SegmentWriter) Full(halvings int) bool { return len(w.data) >= objectFull>>halvings }
 
 // AddRun puts a chunk in a segment. Its Offset and Bytes are filled in.
 func (a *Archive) AddRun(w *SegmentWriter, c Chunk, run replication.Run) {

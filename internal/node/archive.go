@@ -10,6 +10,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/cluster/directory"
 	"github.com/keelhaul/keelhaul/internal/cluster/placement"
+	"github.com/keelhaul/keelhaul/internal/replication"
 	"github.com/keelhaul/keelhaul/internal/storage/objects"
 	"github.com/keelhaul/keelhaul/internal/values/gate"
 )
@@ -27,6 +28,10 @@ func newArchiveAgent(l *life) *shipping.Agent {
 		Table: l.directory.Table, Changed: l.directory.Changed, Configure: l.directory.SetArchiving, Origin: originOf,
 		OpenStore: l.cfg.openStore, Alive: aliveIn(l), Now: agreedTime(l), Mark: l.host.Mark,
 		InMajority: l.members.InMajority, LeaseSpell: l.members.LeaseSpell,
+		ReadLog: func(ctx context.Context, shard ident.Shard, after, through replication.Position) (replication.Run,
+			replication.Position, error) {
+			return l.store.ReadLog(ctx, shard, after, through) // which is made later
+		},
 	})
 	l.directory.Testify = a.Testify // each needs the other, and neither has started
 	return a

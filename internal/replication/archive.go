@@ -159,13 +159,30 @@ func (l *Lead) Extent() (start, applied Position, err error) {
 // ReadLog appends to a run some of the entries between two positions, and says where they end.
 // It reads at least one, if there is any. The second position must be in what [Lead.Extent] has given.
 // It fails with [ErrOtherLog] if the first is beyond the second, or not in this log.
-func (l *Lead) ReadLog(ctx context.Context, run Run, after, through Position) (_ Run, end Position, err error) {
-	g := l.g
+func (l *Lead) ReadLog(ctx context.Context, run Run, after, through Position) (Run, Position, error) {
+	return readLog(ctx, l.g, l.do, run, after, through)
+}
+
+// ReadLog is [Lead.ReadLog] on any replica. The caller must know the second position to be committed.
+func (s *Store) ReadLog(ctx context.Context, shard ident.Shard, after, through Position) (Run, Position, error) {
+	g := s.groups.get(shard)
+	has := false // and so the very entries before it
+	if g != nil {
+		g.do(func() { has = uint64(g.entries.sum(through.Index)) == through.Sum })
+	}
+	if !has {
+		return nil, after, ErrNotInLog
+	}
+	return readLog(ctx, g, g.do, nil, after, through)
+}
+
+func readLog(ctx context.Context, g *group, do func(func()) bool, run Run, after, through Position) (_ Run, end Position,
+	err error) {
 	var entries []*raftpb.Entry
 	var has, dropped bool
 	var hi uint64
 	var bytes int
-	if !l.do(func() {
+	if !do(func() {
 		log := g.entries
 		dropped = after.Index < log.truncated()
 		has = !dropped && after.Index <= through.Index && through.Index <= log.last &&
@@ -199,7 +216,7 @@ func (l *Lead) ReadLog(ctx context.Context, run Run, after, through Position) (_
 		run, end = run.with(e), end.then(e)
 	}
 	sound := false
-	l.do(func() { sound = uint64(g.entries.sum(end.Index)) == end.Sum })
+	do(func() { sound = uint64(g.entries.sum(end.Index)) == end.Sum })
 	if !sound {
 		return run[:before], after, fmt.Errorf("shard %d's log changed as it was read", g.shard)
 	}

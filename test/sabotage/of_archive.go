@@ -108,8 +108,8 @@ var _ = guard([]safeguard{
 	{
 		name: "archive: a node writes only where it sees the mark",
 		file: "internal/archive/shipping",
-		find: "err := o.archive.Sees(ctx, settings.Mark)",
-		put:  "err := o.archive.Sees(ctx, settings.Mark)\nif BROKEN { err = nil }",
+		find: "err := archive.Sees(ctx, store, l.mark); err != nil {",
+		put:  "err := archive.Sees(ctx, store, l.mark); err != nil && !BROKEN {",
 		pkg:  "test/archive", test: "TestANodeThatSeesAnotherPlaceWritesNothingThere",
 		unseen: notArchived,
 	},

@@ -24,6 +24,7 @@ type batch struct {
 	segments []archive.Fetched
 	records  []uint64 // of each segment
 	through  uint64
+	read     []*archive.Record // the records that have been read to their ends with it
 }
 
 // each gives use all wanted segments from one record through another. Nothing is given before its record
@@ -64,7 +65,7 @@ func (r reader) fetchAll(ctx context.Context, first uint64, last *archive.Record
 					return err
 				}
 			}
-			before, b.through = record, record.Number
+			before, b.through, b.read = record, record.Number, append(b.read, record)
 			for _, s := range record.Segments {
 				if slices.ContainsFunc(s.Chunks, r.wants) {
 					b.segments = append(b.segments, archive.Fetched{Segment: s})

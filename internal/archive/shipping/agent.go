@@ -66,6 +66,9 @@ type Config struct {
 	Now func() time.Time
 	// Mark moves a shard that this node hosts into a backup epoch.
 	Mark func(context.Context, api.Mark) (api.Marked, error)
+	// ReadLog is [replication.Store.ReadLog].
+	ReadLog func(ctx context.Context, shard ident.Shard, after, through replication.Position) (replication.Run,
+		replication.Position, error)
 }
 
 // Agent is one node's part in the archive. It does nothing while there is none.
@@ -88,16 +91,18 @@ type Agent struct {
 
 // New registers with the transport, and for metrics.
 func New(c Config) *Agent {
-	a := &Agent{cfg: c, place: &place{openStore: c.OpenStore}}
+	a := &Agent{cfg: c}
+	a.ctx, a.stop = context.WithCancel(context.Background())
+	a.place = &place{Config: c, ctx: a.ctx, call: a.call}
 	a.news = &newsboard{log: c.Env.Log, settings: a.settings}
 	a.shipper = &shipper{
-		Config: c, bases: newBases(c), busy: make(chan struct{}, 1), leads: map[ident.Shard]*replication.Lead{},
+		Config: c, bases: newBases(c), call: a.call, busy: make(chan struct{}, 1),
+		leads: map[ident.Shard]*replication.Lead{},
 	}
 	a.lease = &lease{Config: c}
 	a.renewer = &renewer{Config: c, lease: a.lease, place: a.place, call: a.call, news: make(chan struct{}, 1)}
 	a.renewer.warning.Interval = time.Minute
 	a.sentry = &sentry{Config: c, place: a.place, lease: a.lease}
-	a.ctx, a.stop = context.WithCancel(context.Background())
 	c.Transport.HandleCall(transport.KindArchive, a.handle)
 	a.registerMetrics()
 	return a
@@ -154,6 +159,8 @@ func (a *Agent) Report() *api.ArchiveReport {
 		return nil
 	}
 	t := a.cfg.Table()
+	router, _ := a.place.of(r.Archiving)
+	r.LinkTrouble = router.current().why
 	if r.OldCopy = t.Diverged(); needsLease(t) {
 		a.renewer.report(r)
 	}
@@ -193,8 +200,13 @@ func (a *Agent) Start(ctx context.Context, asked api.StartArchive) (api.Archivin
 	if err := cmp.Or(a.sentry.refusal(t), t.Archive.MayBecome(next.Place)); err != nil {
 		return next, err
 	}
-	if err := a.prepare(ctx, next, t); err != nil {
+	last, err := a.prepare(ctx, next, t)
+	if err != nil {
 		return next, api.Errorf(api.CodeConflict, "the nodes cannot archive to %s: %v", next.Place, err)
+	}
+	// The schedule is also for the cuts that are there, so one that goes on keeps it.
+	if next.ArchiveSchedule, err = asked.Or(cmp.Or(t.Archive.ArchiveSchedule, last.Schedule)); err != nil {
+		return next, err
 	}
 	err = a.cfg.Configure(ctx, next)
 	return next, err
@@ -202,16 +214,18 @@ func (a *Agent) Start(ctx context.Context, asked api.StartArchive) (api.Archivin
 
 const maxPlace = 1024
 
-func (a *Agent) prepare(ctx context.Context, settings api.Archiving, t *placement.Table) error {
+// prepare marks the place, and returns its newest record.
+func (a *Agent) prepare(ctx context.Context, settings api.Archiving, t *placement.Table) (*archive.Record, error) {
 	store, err := a.cfg.OpenStore(settings.Place)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	there := archive.In(store)
-	if _, err := lastOf(ctx, there, t); err != nil {
-		return err
+	last, err := lastOf(ctx, there, t)
+	if err != nil {
+		return nil, err
 	}
-	return there.Mark(ctx, settings.Mark)
+	return last, there.Mark(ctx, settings.Mark)
 }
 
 // Stop ends the archiving, and leaves the archive as it is. It returns the setting that there was.
@@ -303,14 +317,17 @@ func (a *Agent) serve(from ident.Node, ask request) (answer, error) {
 	if ask.AsksLeave {
 		return a.leave(settings), nil
 	}
+	if ask.Store != nil {
+		router, _ := a.place.of(settings)
+		return router.relay(*ask.Store)
+	}
+	if ask.Log != nil {
+		return a.shipper.lend(a.ctx, *ask.Log)
+	}
 	if len(ask.Orders) > 0 {
-		ctx, cancel := context.WithTimeout(a.ctx, shipTimeout)
+		ctx, cancel := whileMarked(a.ctx, a.cfg, settings.Mark)
 		defer cancel()
-		there, err := a.place.open(ctx, settings)
-		if err != nil {
-			return answer{}, err
-		}
-		return a.shipper.ship(ctx, there, ask), nil
+		return a.shipper.ship(ctx, a.place.at(settings), ask), nil
 	}
 	if n := ask.News; n != nil {
 		a.sentry.heardAt.Store(new(time.Now()))

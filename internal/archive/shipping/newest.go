@@ -19,13 +19,11 @@ type laterHistory struct{ error }
 
 // newest is [lastOf] the table's archive.
 func (p *place) newest(ctx context.Context, t *placement.Table) (*archive.Archive, *archive.Record, error) {
-	a, err := p.open(ctx, t.Archive)
+	a := p.at(t.Archive)
+	last, err := lastOf(ctx, a, t)
 	if errors.Is(err, archive.ErrNoMark) && t.Archive.Followed {
 		return nil, nil, errGone
-	} else if err != nil {
-		return nil, nil, err
 	}
-	last, err := lastOf(ctx, a, t)
 	return a, last, err
 }
 

@@ -18,6 +18,9 @@ type request struct {
 	News *news `json:",omitempty"`
 	// AsksLeave comes from any node, and asks for the answer's MayHost, LeaseAge and Stopped.
 	AsksLeave bool `json:",omitempty"`
+	// Store comes from a node whose own link fails, and Log from a leader that lacks some entries.
+	Store *storeRequest `json:",omitempty"`
+	Log   *logRequest   `json:",omitempty"`
 
 	// Without news or orders, each shard that the node leads is to enter Epoch, and say how it stands. Zero only asks.
 	Epoch      uint64
@@ -25,6 +28,7 @@ type request struct {
 
 	Record uint64 // that the orders are for
 	Orders []order
+	ShipMs int64 `json:",omitempty"` // the time for them, if that is more than usual
 }
 
 // news is what the newest record means to one node.
@@ -40,6 +44,11 @@ type answer struct {
 	Segments  []archive.Segment
 	Results   []result
 	Trouble   string
+	// NeedsMs is the time that the node's link needs for its next orders, if that is more than usual.
+	NeedsMs int64 `json:",omitempty"`
+
+	Store *storeAnswer `json:",omitempty"`
+	Log   *logAnswer   `json:",omitempty"`
 
 	// LeaseAge is set if the node has a [lease]. Nodes of cluster version 13 go by MayHost, and give only that.
 	LeaseAge *time.Duration `json:",omitempty"`

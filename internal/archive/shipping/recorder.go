@@ -32,6 +32,8 @@ const (
 	lookForPruningEvery = 5 * time.Minute
 	// heedEvery is how often it finds out whether a standby has been founded, until one has.
 	heedEvery = 3 * time.Second
+	// After mostUnwritten records that the store has not taken, nothing more is shipped until it takes one.
+	mostUnwritten = 3
 )
 
 // recorder writes the records, for as long as its node leads the directory.
@@ -45,14 +47,16 @@ type recorder struct {
 	news   *newsboard
 	call   func(context.Context, ident.Node, request) (answer, error)
 
-	mark     string          // of the settings that the rest is for
-	last     *archive.Record // nil unless it is known to be the newest
-	lastAt   time.Time
-	origin   api.Origin // which the last record names
-	lookedAt time.Time  // for pruning
-	heededAt time.Time  // a standby's request
-	patience time.Duration
-	newcomer newcomer
+	mark      string          // of the settings that the rest is for
+	last      *archive.Record // nil unless it is known to be the newest
+	lastAt    time.Time
+	origin    api.Origin // which the last record names
+	lookedAt  time.Time  // for pruning
+	heededAt  time.Time  // a standby's request
+	patience  time.Duration
+	newcomer  newcomer
+	needsMs   map[ident.Node]int64 // for their next shipments
+	unwritten int                  // drafts in a row whose shipments are litter
 }
 
 func (r *recorder) run(ctx context.Context) {
@@ -173,11 +177,7 @@ func (r *recorder) confirmSeal(ctx context.Context, settings api.Archiving) erro
 	}
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
-	a, err := r.place.open(ctx, settings)
-	if err != nil {
-		return err
-	}
-	return a.NoteStopped(ctx, settings.Successor)
+	return r.place.at(settings).NoteStopped(ctx, settings.Successor)
 }
 
 // heedStandby agrees to one that has asked. The nodes have just heard of a record, so each has a lease.
@@ -195,7 +195,7 @@ func (r *recorder) resume(ctx context.Context, settings api.Archiving) (a *archi
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
 	if r.last != nil {
-		a, err = r.place.open(ctx, settings)
+		a = r.place.at(settings)
 	} else if a, r.last, err = r.place.newest(ctx, r.Table()); err == nil {
 		r.lastAt, r.origin = time.Now(), api.Origin{}
 		r.announce(r.lead.Context())
@@ -217,12 +217,24 @@ func (r *recorder) record(ctx context.Context, a *archive.Archive, table *placem
 	ask := request{History: table.History, Mark: settings.Mark, Followed: settings.Followed}
 	from := r.Now()
 	standings, epoch, trouble := r.tick(ctx, ask)
+	// Only the directory's leader is sure to have the schemas of all that the shards have committed.
+	// The settings are read before the cut's second time, so that it has none from after that.
+	now, err := r.confirmed(ctx, table)
+	if err != nil {
+		return err
+	}
+	origin := r.Origin(now)
 	until := r.Now()
 
 	d := r.draft(table, standings, epoch)
 	d.Cluster, d.History, d.Schedule, d.Trouble = table.Cluster, table.History, settings.ArchiveSchedule, trouble
 	d.Mark, ask.Record = settings.Mark, d.Number
-	r.ship(ctx, ask, d, d.plan(r.Now()))
+	if plan := d.plan(r.Now()); r.unwritten < mostUnwritten {
+		r.ship(ctx, ask, d, plan)
+	}
+	if len(d.Segments) > 0 {
+		r.unwritten++
+	}
 	if err := d.evidence(); err != nil {
 		return err
 	}
@@ -233,18 +245,13 @@ func (r *recorder) record(ctx context.Context, a *archive.Archive, table *placem
 
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
-	// Only the directory's leader is sure to have the schemas of all that the shards have committed.
-	if err := r.lead.Barrier(ctx); err != nil {
+	if now, err = r.confirmed(ctx, table); err != nil {
 		return err
-	}
-	now := r.Table()
-	if now.History != table.History || now.Archive != settings {
-		return errors.New("the cluster's settings have just changed")
+	} else if now.Archive != settings {
+		return errSettingsChanged
 	}
 	d.Origin = r.last.Origin
-	origin := r.Origin(now)
 	if !reflect.DeepEqual(origin, r.origin) {
-		var err error
 		if d.Origin, err = a.PutOrigin(ctx, origin); err != nil {
 			return err
 		}
@@ -256,9 +263,25 @@ func (r *recorder) record(ctx context.Context, a *archive.Archive, table *placem
 	r.lease.renew(began, 0)
 	r.last, r.lastAt, r.origin = &d.Record, time.Now(), origin
 	r.writer.Store(&table.History)
-	r.newcomer = newcomer{}
+	r.newcomer, r.unwritten = newcomer{}, 0
 	r.announce(r.lead.Context())
 	return nil
+}
+
+var errSettingsChanged = errors.New("the cluster's settings have just changed")
+
+// confirmed returns the newest table, if this node still leads the directory in the history of an earlier one.
+func (r *recorder) confirmed(ctx context.Context, earlier *placement.Table) (*placement.Table, error) {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	if err := r.lead.Barrier(ctx); err != nil {
+		return nil, err
+	}
+	now := r.Table()
+	if now.History != earlier.History {
+		return nil, errSettingsChanged
+	}
+	return now, nil
 }
 
 // tick has every shard enter an epoch that none had reached when it was called. So all that had been acknowledged
@@ -345,14 +368,18 @@ func (r *recorder) poll(ctx context.Context, asks map[ident.Node]request,
 }
 
 func (r *recorder) ship(ctx context.Context, ask request, d *draft, plan map[ident.Node][]order) {
-	asks := map[ident.Node]request{}
+	ctx, cancel := whileMarked(ctx, r.Config, ask.Mark)
+	defer cancel()
+	asks, longestMs := map[ident.Node]request{}, int64(0)
 	for node, orders := range plan {
-		ask.Orders = orders
-		asks[node] = ask
+		ask.Orders, ask.ShipMs = orders, r.needsMs[node]
+		asks[node], longestMs = ask, max(longestMs, ask.ShipMs)
 	}
-	answers := r.callAll(ctx, asks, shipTimeout+time.Second+r.Transport.Slack())
+	r.needsMs = map[ident.Node]int64{}
+	answers := r.callAll(ctx, asks, shipTime(longestMs)+time.Second+r.Transport.Slack())
 	for range asks {
 		a := <-answers
+		r.needsMs[a.node] = a.NeedsMs
 		if m := r.Table().Member(a.node); a.Trouble != "" && m != nil {
 			a.Trouble = fmt.Sprintf("node %s: %s", m.Name, a.Trouble)
 		}

@@ -116,11 +116,7 @@ func (s *sentry) run(ctx context.Context) {
 }
 
 func (s *sentry) look(ctx context.Context, t *placement.Table) error {
-	a, err := s.place.open(ctx, t.Archive)
-	if err != nil {
-		return err
-	}
-	if a != s.archive {
+	if a := s.place.at(t.Archive); a != s.archive {
 		s.archive, s.tail = a, a.Tail()
 	}
 	newest, err := s.tail.Newest(ctx)
@@ -142,6 +138,16 @@ func inTime(ctx context.Context, patience *time.Duration, ask func(context.Conte
 		*patience = min(max(2*time.Since(began), leastLook), mostLook)
 	}
 	return err
+}
+
+// whileMarked ends a context once the archive has been stopped or started again.
+func whileMarked(ctx context.Context, c Config, mark string) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		defer cancel()
+		awaitTable(ctx, c, func(t *placement.Table) bool { return t.Archive.Mark != mark })
+	}()
+	return ctx, cancel
 }
 
 // awaitTable returns the table once it passes a test, or nil at the end of ctx.

@@ -15,14 +15,27 @@ import (
 	"github.com/keelhaul/keelhaul/internal/replication"
 )
 
-// A node begins no new segment after shipFor, so that a backlog is recorded as it goes. It gives up at shipTimeout.
-const shipFor, shipTimeout = 3 * time.Second, 15 * time.Second
+// A node begins no new segment after shipFor, so that a backlog is recorded as it goes. It gives up at shipTimeout,
+// or on a slow link at up to longestShip, in which the largest entry crosses half a megabit a second.
+const shipFor, shipTimeout, longestShip = 3 * time.Second, 15 * time.Second, 10 * time.Minute
+
+// mostHalvings leaves a segment smaller than a piece of a log.
+const mostHalvings = 4
+
+// shipTime is the time that a shipment gets, if it asks for so many milliseconds.
+func shipTime(ms int64) time.Duration {
+	return min(max(time.Duration(ms)*time.Millisecond, shipTimeout), longestShip)
+}
 
 // shipper does what the recorder asks of the shards that a node leads.
 type shipper struct {
 	Config
 	bases *bases
-	busy  chan struct{} // held by the shipment under way, which a store that hangs may never end
+	call  func(context.Context, ident.Node, request) (answer, error)
+
+	busy     chan struct{} // held by the shipment under way, which alone uses the next two
+	halvings int           // of a segment's size
+	ranOut   bool          // the last write did
 
 	mu    sync.Mutex
 	leads map[ident.Shard]*replication.Lead
@@ -85,6 +98,7 @@ func (s *shipper) markOne(ctx context.Context, l *replication.Lead, epoch uint64
 // job is an order that is being met.
 type job struct {
 	order
+	mark string
 	lead *replication.Lead
 	// read is how far its entries are in the open segment, and stored how far in those that the store has.
 	read, stored result
@@ -92,6 +106,8 @@ type job struct {
 
 // ship meets some orders as far as it can. The shards take turns, so that none is left out while there is a backlog.
 func (s *shipper) ship(ctx context.Context, a *archive.Archive, ask request) (done answer) {
+	ctx, cancel := context.WithTimeout(ctx, shipTime(ask.ShipMs))
+	defer cancel()
 	select {
 	case s.busy <- struct{}{}:
 		defer func() { <-s.busy }()
@@ -103,7 +119,7 @@ func (s *shipper) ship(ctx context.Context, a *archive.Archive, ask request) (do
 	for _, o := range ask.Orders {
 		if l := leads[o.Shard]; l != nil {
 			begun := result{Shard: o.Shard, Shipped: o.After}
-			jobs = append(jobs, &job{o, l, begun, begun})
+			jobs = append(jobs, &job{o, ask.Mark, l, begun, begun})
 		}
 	}
 	var err error
@@ -114,12 +130,10 @@ func (s *shipper) ship(ctx context.Context, a *archive.Archive, ask request) (do
 			done.Trouble = unread.Error()
 		}
 		if !w.Empty() {
-			var segment archive.Segment
-			if segment, err = a.PutSegment(ctx, &w, ask.Record); err != nil {
+			if err = s.store(ctx, a, &w, ask.Record, &done); err != nil {
 				done.Trouble = err.Error()
 				break
 			}
-			done.Segments = append(done.Segments, segment)
 		}
 		for _, j := range jobs {
 			j.stored = j.read
@@ -136,17 +150,45 @@ func (s *shipper) ship(ctx context.Context, a *archive.Archive, ask request) (do
 	return done
 }
 
+// store adds a segment to an answer, and fits the next to the link. After a write that runs out they are smaller.
+// An entry cannot be divided, so the time grows too, but only if the store is slow rather than away:
+// a request that is lost in an outage must not be waited for long after the store is back.
+func (s *shipper) store(ctx context.Context, a *archive.Archive, w *archive.SegmentWriter, record uint64,
+	done *answer) error {
+	began, answers := time.Now(), s.ranOut
+	if s.ranOut {
+		if err := a.TakesWrites(ctx); err != nil {
+			return err
+		}
+	}
+	segment, err := a.PutSegment(ctx, w, record)
+	took := time.Since(began)
+	s.ranOut = err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded)
+	if s.ranOut {
+		s.halvings = min(s.halvings+2, mostHalvings)
+	} else if err == nil && took < shipTimeout/3 {
+		s.halvings = max(s.halvings-1, 0)
+	}
+	if (err == nil || s.ranOut && answers) && 2*took > shipTimeout {
+		done.NeedsMs = 2 * took.Milliseconds()
+	}
+	if err == nil {
+		done.Segments = append(done.Segments, segment)
+	}
+	return err
+}
+
 // fill adds to a segment until it is full, and returns the jobs that have more.
 func (s *shipper) fill(ctx context.Context, a *archive.Archive, w *archive.SegmentWriter,
 	open []*job) (_ []*job, failure error) {
 	var run replication.Run
-	for len(open) > 0 && !w.Full() {
+	for len(open) > 0 && !w.Full(s.halvings) {
 		j := open[0]
 		open = open[1:]
 		s.Queue.Yield()
 		after := j.read.Shipped
 		var err error
-		if run, j.read.Shipped, err = j.lead.ReadLog(ctx, run[:0], after, j.Through); err != nil {
+		if run, j.read.Shipped, err = s.read(ctx, run[:0], j); err != nil {
 			otherLog := errors.Is(err, replication.ErrOtherLog)
 			j.read.Broken = otherLog || errors.Is(err, replication.ErrNotInLog)
 			j.read.Forked = otherLog && j.lead.Descriptor().Epoch == j.Recoveries

@@ -107,6 +107,8 @@ type ArchiveReport struct {
 	// The directory's leader says why its latest round made no cut, and how old the oldest data in the place is.
 	Trouble     string `json:"trouble,omitempty"`
 	OldestAgeMs int64  `json:"oldest_age_ms,omitempty"`
+	// LinkTrouble says why the node reaches the place only through another.
+	LinkTrouble string `json:"link_trouble,omitempty"`
 	// OldCopy says that the cluster has stopped, since the archive has turns that its disks lack.
 	OldCopy bool `json:"old_copy,omitempty"`
 	// Lease is set if the cluster has a standby.

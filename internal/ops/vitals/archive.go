@@ -13,11 +13,15 @@ import (
 // archiveFindings goes by the node with the latest news, and by the directory's leader for the rest.
 func archiveFindings(reports map[string]*api.Report) (found []api.Finding) {
 	var all *api.ArchiveReport
+	var relayed []string
 	for _, name := range slices.Sorted(maps.Keys(reports)) {
 		if reports[name] == nil || reports[name].Archive == nil {
 			continue
 		}
 		r := *reports[name].Archive
+		if r.LinkTrouble != "" {
+			relayed = append(relayed, name)
+		}
 		if all == nil {
 			all = &r
 		} else if r.HasCut && (!all.HasCut || r.CutAgeMs < all.CutAgeMs) {
@@ -47,6 +51,11 @@ func archiveFindings(reports map[string]*api.Report) (found []api.Finding) {
 	}
 	if all.Lease != nil && all.Lease.RunsDown {
 		found = append(found, leaseFinding(*all))
+	}
+	if len(relayed) > 0 {
+		add("archive_link", api.Warning,
+			fmt.Sprintf("Other nodes carry the requests of %s to %s.", count(len(relayed), "node"), all.Place),
+			fmt.Sprintf("Mend the link, key or mount. Node %s says: %s.", relayed[0], reports[relayed[0]].Archive.LinkTrouble))
 	}
 	why := "The directory's leader makes the cuts, and has given no reason."
 	if all.Trouble != "" {

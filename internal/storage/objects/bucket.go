@@ -223,19 +223,24 @@ func (b *bucket) get(ctx context.Context, name string, limit int64,
 	return data, err
 }
 
-func (b *bucket) List(ctx context.Context, dir string) (names []string, err error) {
-	prefix := b.key(dir)
-	if prefix != "" && prefix != "/" {
-		prefix += "/"
+// List looks in both places if the prefix begins with a slash. Amazon keeps that in a key, and other stores drop it.
+func (b *bucket) List(ctx context.Context, dir string) ([]string, error) {
+	prefix := strings.TrimPrefix(strings.TrimSuffix(b.key(dir), "/")+"/", "/")
+	names, err := b.list(ctx, prefix)
+	if err == nil && len(names) == 0 && strings.HasPrefix(b.prefix, "/") {
+		return b.list(ctx, "/"+prefix)
 	}
+	return names, err
+}
+
+func (b *bucket) list(ctx context.Context, prefix string) (names []string, err error) {
 	err = b.do(ctx, func(c minio.Core) error {
 		names = nil
 		for found := range c.Client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: prefix}) {
 			if found.Err != nil {
 				return found.Err
 			}
-			// Some stores keep a slash at the start of a key, and others drop it.
-			if name := strings.TrimPrefix(strings.TrimPrefix(found.Key, "/"), strings.TrimPrefix(prefix, "/")); name != "" {
+			if name := strings.TrimPrefix(found.Key, prefix); name != "" {
 				names = append(names, name)
 			}
 		}
