@@ -54,7 +54,9 @@ func TestStartChangeStopAndStartAgain(t *testing.T) {
 		s.wantSilence()
 		s.wantFinding("archive", "")
 		s.start()
-		s.wantWhole()
+		if again := s.wantWhole(); again.Schedule != b.Schedule {
+			s.t.Errorf("the schedule %+v became %+v", b.Schedule, again.Schedule)
+		}
 		s.rows(first)
 	})
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/archive"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
+	"github.com/keelhaul/keelhaul/internal/replication"
 )
 
 // draft is the next record. It is told how the shards stand, decides what each is to ship, is told what they
@@ -128,18 +129,19 @@ func (d *draft) standing(shard ident.Shard) *standing {
 }
 
 // beginAtBirth lets a new shard go on from its parent's base and log, so that a split costs no base and no cut.
-// Only the split that took effect has the sum with which the new log begins.
+// Only the split that took effect has the sum with which the new log begins. A leader that has been copied since
+// does not know that sum, and the replica that lends it the first entries checks it.
 func (d *draft) beginAtBirth(s standing) {
 	i := slices.IndexFunc(d.Births, func(b archive.Birth) bool {
-		return b.Shard == s.Shard && b.Recoveries == s.Recoveries && b.Sum() == s.Start.Sum
+		return b.Shard == s.Shard && b.Recoveries == s.Recoveries && (!s.Start.AtBirth() || b.Sum() == s.Start.Sum)
 	})
-	if i < 0 || !s.Start.AtBirth() || d.Generation(s.Shard) != nil {
+	if i < 0 || d.Generation(s.Shard) != nil {
 		return
 	}
 	b := d.Births[i]
 	d.Generations = append(d.Generations, archive.Generation{
 		ID: d.newID(), Shard: s.Shard, Recoveries: s.Recoveries, Start: b.Start, End: b.End,
-		Shipped: s.Start, Source: &b.Source,
+		Shipped: replication.Position{Sum: b.Sum()}.Born(), Source: &b.Source,
 	})
 }
 
@@ -150,7 +152,7 @@ func (d *draft) beginAfresh() {
 		mayBeParent := func(g archive.Generation) bool {
 			return g.Source != nil && g.Recoveries == s.Recoveries && g.Range().Contains(s.Range.Start)
 		}
-		if d.Generation(s.Shard) != nil || s.Start.AtBirth() && slices.ContainsFunc(d.Generations, mayBeParent) {
+		if d.Generation(s.Shard) != nil || slices.ContainsFunc(d.Generations, mayBeParent) {
 			continue
 		}
 		d.Generations = append(d.Generations, archive.Generation{

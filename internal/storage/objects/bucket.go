@@ -54,7 +54,8 @@ func openBucket(location string) (Store, error) {
 	if endpoint.Scheme == "https" && settings.authorities != nil {
 		transport.TLSClientConfig.RootCAs = settings.authorities
 	}
-	b := &bucket{host: endpoint.Host, keys: &keys{from: settings.credentials}, transport: transport}
+	b := &bucket{host: endpoint.Host, transport: transport}
+	b.keys = &keys{from: settings.credentials, rereading: make(chan struct{}, 1)}
 	b.options = minio.Options{
 		Transport: transport, Secure: endpoint.Scheme == "https", Creds: credentials.New(b.keys),
 		MaxRetries: 1, // see [persist]
@@ -227,6 +228,7 @@ func (b *bucket) get(ctx context.Context, name string, limit int64,
 func (b *bucket) List(ctx context.Context, dir string) ([]string, error) {
 	prefix := strings.TrimPrefix(strings.TrimSuffix(b.key(dir), "/")+"/", "/")
 	names, err := b.list(ctx, prefix)
+	names = slices.DeleteFunc(names, func(name string) bool { return strings.HasPrefix(name, "/") })
 	if err == nil && len(names) == 0 && strings.HasPrefix(b.prefix, "/") {
 		return b.list(ctx, "/"+prefix)
 	}

@@ -15,10 +15,12 @@ const rereadEvery = 3 * time.Second
 
 // keys are a bucket's credentials. Amazon's library renews those that state their end, but reads a profile only once.
 type keys struct {
-	mu       sync.Mutex
-	from     aws.CredentialsProvider
-	latest   aws.Credentials
-	rereadAt time.Time
+	mu     sync.Mutex
+	from   aws.CredentialsProvider
+	latest aws.Credentials
+
+	rereading chan struct{} // held for rereadAt, so that all who are refused at once wait for the one new key
+	rereadAt  time.Time
 }
 
 // fetch makes sure of a key for the next request, within that request's time.
@@ -40,18 +42,27 @@ func (k *keys) fetch(ctx context.Context) (aws.Credentials, error) {
 
 // replace is told of a key that the store has refused, and reports whether there is another by now.
 func (k *keys) replace(ctx context.Context, refused aws.Credentials) bool {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	if k.latest == refused && time.Since(k.rereadAt) >= rereadEvery {
+	select {
+	case k.rereading <- struct{}{}:
+		defer func() { <-k.rereading }()
+	case <-ctx.Done():
+		return false
+	}
+	if k.current() == refused && time.Since(k.rereadAt) >= rereadEvery {
 		k.rereadAt = time.Now()
-		k.mu.Unlock()
-		settings, err := loadAWSSettings(ctx)
-		k.mu.Lock()
-		if err == nil { // or else the store's refusal says more
+		if settings, err := loadAWSSettings(ctx); err == nil { // or else the store's refusal says more
+			k.mu.Lock()
 			k.from, k.latest = settings.credentials, settings.key
+			k.mu.Unlock()
 		}
 	}
-	return k.latest != refused
+	return k.current() != refused
+}
+
+func (k *keys) current() aws.Credentials {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.latest
 }
 
 // The rest is for minio-go, which asks under one lock for all requests, and without a context. So it must not wait.
@@ -63,12 +74,11 @@ func (k *keys) RetrieveWithCredContext(*credentials.CredContext) (credentials.Va
 }
 
 func (k *keys) Retrieve() (credentials.Value, error) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
+	key := k.current()
 	return credentials.Value{
-		AccessKeyID:     k.latest.AccessKeyID,
-		SecretAccessKey: k.latest.SecretAccessKey,
-		SessionToken:    k.latest.SessionToken,
+		AccessKeyID:     key.AccessKeyID,
+		SecretAccessKey: key.SecretAccessKey,
+		SessionToken:    key.SessionToken,
 		SignerType:      credentials.SignatureV4,
 	}, nil
 }

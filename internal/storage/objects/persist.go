@@ -50,7 +50,8 @@ func mayPass(err error) bool {
 	}
 	switch refusal.Code {
 	case "ConditionalRequestConflict", // S3 refuses a write that races with another, whichever will win
-		"RequestTimeout", "ExpiredToken", "IncompleteBody":
+		"RequestTimeout", "ExpiredToken", "IncompleteBody",
+		"400 Bad Request": // all that the answer to a HEAD says of an ExpiredToken
 		return true
 	}
 	switch refusal.StatusCode {
