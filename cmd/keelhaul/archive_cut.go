@@ -166,7 +166,8 @@ func archiveLostCommand(term *terminal) *cobra.Command {
 		Short: "List the erasures and calls that came after a cut",
 		Long: `A cluster that is restored to a cut forgets what came later. Lost writes a line of JSON
 for each erasure to repeat, and for each call that a service may have had. The list
-is incomplete: it lacks whatever had not reached the archive when the cluster ended.`,
+is incomplete: it lacks whatever had not reached the archive when the cluster ended.
+If a shard's log has a gap, it lists the rest, says where that is, and exits 1.`,
 		Args: cobra.ExactArgs(1),
 	}
 	f.addAt(cmd.Flags())

@@ -59,12 +59,15 @@ func (e *laterErasures) before(ctx context.Context, log io.Writer, a *archive.Ar
 	var last string
 	found := 0
 	err = e.each(ctx, func(effect api.LostEffect) { found, last = found+1, effect.Actor })
-	switch {
+	switch gaps, _ := errors.AsType[replay.Gaps](err); {
 	case found > 0:
 		return api.Errorf(api.CodeConflict, "nothing was done: the archive has %s from after that cut, such as of %q, "+
 			"whose data would be served again. `keelhaul archive lost PLACE --at %s` lists them. Add "+
 			"--later-erasures repeat, or if they are the mistake, --later-erasures undo",
 			count(found, "erasure"), last, archive.Stamp(cut.Cut.Until))
+	case len(gaps) > 0:
+		return api.Errorf(api.CodeConflict, "nothing was done: actors may have been erased after that cut, and %v. "+
+			"Add --later-erasures undo, and repeat the erasures of those times from your own list", gaps)
 	case errors.Is(err, archive.ErrDamaged):
 		fmt.Fprintf(log, "Not all erasures after the cut can be listed: %v. Repeat them from your own list.\n", err)
 		return nil

@@ -26,12 +26,6 @@ type place struct {
 	archive *archive.Archive
 }
 
-// open fails unless the mark can be seen now.
-func (p *place) open(ctx context.Context, settings api.Archiving) (*archive.Archive, error) {
-	a := p.at(settings)
-	return a, a.Sees(ctx, settings.Mark)
-}
-
 // at asks nothing of the store.
 func (p *place) at(settings api.Archiving) *archive.Archive {
 	_, a := p.of(settings)

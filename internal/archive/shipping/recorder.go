@@ -111,7 +111,7 @@ func (r *recorder) round(ctx context.Context, settings api.Archiving) (trouble s
 		err = diverged{err}
 	} else if err != nil {
 		r.newcomer.failed(began)
-	} else if isNew && r.last.Number > 0 {
+	} else if isNew && r.last.Number > 0 && !r.isOriginal(table) {
 		err = cmp.Or(r.probe(ctx, table), r.newcomer.look(r.last, table.History, r.Now()))
 	}
 	if err == nil {

@@ -100,11 +100,7 @@ func (a *Agent) Testify(ctx context.Context, t *placement.Table, plan api.Recove
 		return nil
 	}
 	found := &api.ArchivedTurns{Place: t.Archive.Place}
-	there, err := a.place.open(ctx, t.Archive)
-	var last *archive.Record
-	if err == nil {
-		last, err = there.Newest(ctx)
-	}
+	last, err := a.place.at(t.Archive).Newest(ctx)
 	if err == nil && last.Cluster != t.Cluster {
 		err = fmt.Errorf("it is of cluster %v", last.Cluster)
 	}
