@@ -27,7 +27,7 @@ TypeScript keeps nothing that zod returns, so its loads already lost nothing. Bo
 
 ## Evidence
 
-The 300 generated pairs of releases in each language have no fault, and now tell -0 from 0. `test_values.py` has 17 ordinary models that must pass beside those that must not. Parcelwise in Python runs unchanged.
+The 300 generated pairs of releases in each language have no fault, and now tell -0 from 0. `test_values.py` has 17 ordinary models that must pass beside those that must not. Parcelwise in Python, unchanged, took 10,000 events of `keelhaul bench` on three nodes with no wrong answer.
 
 Processor time of the codec alone, in microseconds. Each is the range of three alternating runs on a busy machine, so only the rough ratios count:
 
