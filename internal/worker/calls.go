@@ -3,6 +3,7 @@ package worker
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -32,10 +33,10 @@ type provider struct {
 	sending sync.Mutex
 	waiting map[uint32]chan []byte
 	ended   chan struct{}
-	status  string // once it has ended
-	lost    int    // likewise: how many calls were in it
+	status  string   // once it has ended
+	lost    []string // likewise: what was unanswered then, in order
 
-	unanswered map[uint32]bool // of the calls that it has been sent
+	unanswered map[uint32]string // the services of the calls that it has been sent
 }
 
 func newCaller(stopped context.Context, cfg Config) *caller {
@@ -51,7 +52,7 @@ func (c *caller) call(ctx context.Context, request []byte) ([]byte, error) {
 	defer c.leave(p, number)
 	if !app.MayEnter(ctx) {
 		return nil, app.ErrWithdrawn
-	} else if !c.begin(p, number) {
+	} else if !c.begin(p, number, serviceOf(request)) {
 		return nil, fmt.Errorf("%w: it has just ended", app.ErrNoWorker)
 	}
 
@@ -75,21 +76,22 @@ func (c *caller) call(ctx context.Context, request []byte) ([]byte, error) {
 		return answer, nil
 	default:
 	}
-	if p.lost > 1 && ctx.Err() == nil { // one whose time was up has had its attempt
+	// One whose time was up has had its attempt, unless another service's provider may have held it up.
+	if len(p.lost) > 1 && (ctx.Err() == nil || p.lost[0] != p.lost[len(p.lost)-1]) {
 		return nil, fmt.Errorf("%w (%s)", app.ErrInterrupted, p.status)
 	}
 	return nil, fault("the worker that ran the provider has ended (%s)", p.status)
 }
 
 // begin counts a call as sent, unless its worker has ended.
-func (c *caller) begin(p *provider, number uint32) bool {
+func (c *caller) begin(p *provider, number uint32, service string) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	select {
 	case <-p.ended:
 		return false
 	default:
-		p.unanswered[number] = true
+		p.unanswered[number] = service
 		return true
 	}
 }
@@ -123,7 +125,7 @@ func (c *caller) enter(ctx context.Context, result chan []byte) (*provider, uint
 			return nil, 0, err
 		}
 		p := &provider{child: started, waiting: map[uint32]chan []byte{}, ended: make(chan struct{})}
-		p.unanswered = map[uint32]bool{}
+		p.unanswered = map[uint32]string{}
 		c.current, c.all = p, append(c.all, p)
 		c.running.Go(func() { c.listen(p) })
 	}
@@ -182,7 +184,7 @@ func (c *caller) listen(p *provider) {
 	if c.current == p {
 		c.current = nil
 	}
-	p.lost = len(p.unanswered)
+	p.lost = slices.Sorted(maps.Values(p.unanswered))
 	close(p.ended)
 }
 

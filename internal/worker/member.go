@@ -314,6 +314,7 @@ func (p *Pool) bury(m *member) {
 	}
 	m.duty = ending
 	p.members = slices.DeleteFunc(p.members, func(other *member) bool { return other == m })
+	p.lastEnded = time.Now()
 
 	overran := verdict != nil && verdict.Overran && step == m.step
 	if s := p.suspect(m, step, suspectFor); s != nil && verdict != nil && (overran || m.alone) {

@@ -25,6 +25,8 @@ const (
 	spares = 2
 	// startLimit is how long a worker may take to say hello, and startPause follows one that has not.
 	startLimit, startPause = time.Minute, time.Second
+	// longestWithout any worker, the pool is in trouble, though one may yet start.
+	longestWithout = 5 * time.Second
 	// tidyEvery is how often memory is looked at, and surplusFor how long workers beyond the spares are kept.
 	tidyEvery, surplusFor = 250 * time.Millisecond, time.Minute
 
@@ -56,7 +58,7 @@ type Config struct {
 // trouble the pool only has to decide who waits, and who fails.
 type Pool struct {
 	cfg   Config
-	calls *suspects
+	calls *services
 
 	stop    context.CancelFunc
 	stopped context.Context
@@ -69,8 +71,9 @@ type Pool struct {
 	members      []*member
 	shared, solo []*request
 	starting     int
-	enlisted     int   // so far
-	startErr     error // of the last start, if it failed
+	enlisted     int       // so far
+	startErr     error     // of the last start, if it failed
+	lastEnded    time.Time // of its members
 	apart        map[ident.Actor]time.Time
 	bursts       bursts
 }
@@ -126,7 +129,7 @@ func Start(ctx context.Context, cfg Config) (*Pool, error) {
 	}
 	started.Wait()
 	p.stopped, p.stop = context.WithCancel(context.Background())
-	p.calls = newSuspects(p.stopped, cfg)
+	p.calls = newServices(p.stopped, cfg)
 	p.mu.Lock()
 	for _, c := range first {
 		if c != nil {
@@ -360,12 +363,17 @@ func (p *Pool) giveSolos() {
 	}
 }
 
+var errSlowStart = fmt.Errorf("its workers have ended, and no other has started within %v", longestWithout)
+
 // reviewTrouble returns the error for all that waits, if nothing can be run. Workers that still live keep the
 // node hosting, or new files on every machine and one exit on each would stop the cluster.
 func (p *Pool) reviewTrouble() error {
 	why := p.stopped.Err()
 	if why == nil && len(p.members) == 0 {
 		why = p.startErr
+		if why == nil && time.Since(p.lastEnded) > longestWithout {
+			why = errSlowStart
+		}
 	}
 	if why == nil {
 		p.trouble.Store(nil)

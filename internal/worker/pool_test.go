@@ -1,6 +1,7 @@
 package worker_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,6 +36,7 @@ type rig struct {
 	mu       sync.Mutex
 	manifest []byte
 	code     uint64
+	slower   time.Duration // to start
 	started  []*inworker.Process
 	taken    map[string]int
 }
@@ -56,7 +58,7 @@ func play(t *testing.T, story func(*testing.T, *rig)) {
 func (r *rig) launch(context.Context) (worker.Process, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	p := inworker.Program{Manifest: r.manifest, Code: r.code, StartTime: startTime, Step: r.step, Call: call}.Start()
+	p := inworker.Program{Manifest: r.manifest, Code: r.code, StartTime: startTime + r.slower, Step: r.step, Call: call}.Start()
 	r.started = append(r.started, p)
 	return p, nil
 }
@@ -93,7 +95,8 @@ func (r *rig) step(p *inworker.Process, line, _ []byte) []byte {
 }
 
 func call(p *inworker.Process, request []byte, cancelled <-chan struct{}) []byte {
-	switch verb, _, _ := strings.Cut(string(request), " "); verb {
+	_, body, _ := strings.Cut(string(request), "\t") // which follows the service, if it names one
+	switch verb, _, _ := strings.Cut(cmp.Or(body, string(request)), " "); verb {
 	case "slow":
 		p.Sleep(time.Second)
 	case "slow-exit":
@@ -399,7 +402,7 @@ func TestOnlyTheCallThatEndsItsWorkerHasAFailedAttempt(t *testing.T) {
 				}
 				for try := 0; try < 100 && (errors.Is(err, app.ErrInterrupted) || errors.Is(err, app.ErrNoWorker)); try++ {
 					ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
-					_, err = r.Call(ctx, fmt.Append(nil, verb, " ", i))
+					_, err = r.Call(ctx, fmt.Append(nil, "bank\t", verb, " ", i))
 					cancel()
 				}
 				if _, failed := err.(*app.Raised); failed != (verb == "slow-exit") || !failed && err != nil {
@@ -410,6 +413,57 @@ func TestOnlyTheCallThatEndsItsWorkerHasAFailedAttempt(t *testing.T) {
 		calls.Wait()
 		if time.Sleep(2 * time.Minute); len(r.alive()) > 4 {
 			t.Errorf("%d workers have outlasted the search", len(r.alive()))
+		}
+	})
+}
+
+func TestOneServicesProviderHoldsUpNoOthers(t *testing.T) {
+	for _, slip := range []string{"slow-exit", "deaf"} {
+		play(t, func(t *testing.T, r *rig) {
+			try := func(service, verb string, n int) error {
+				ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+				defer cancel()
+				defer time.Sleep(100 * time.Millisecond)
+				_, err := r.Call(ctx, fmt.Appendf(nil, "%s\t%s %d", service, verb, n))
+				return err
+			}
+			var calls sync.WaitGroup
+			end := time.Now().Add(3 * time.Minute)
+			for i := range 32 {
+				calls.Go(func() {
+					for n := 0; time.Now().Before(end); n++ {
+						_ = try("tracker", slip, 1000*i+n%10)
+					}
+				})
+			}
+			calls.Go(func() {
+				for n := 0; time.Now().Before(end); n++ {
+					if err := try("bank", "slow", n); err != nil && (n > 3 || !errors.Is(err, app.ErrInterrupted)) {
+						t.Errorf("beside %s, the bank's call %d got %v", slip, n, err)
+						return
+					}
+				}
+			})
+			calls.Wait()
+		})
+	}
+}
+
+func TestAPoolWhoseWorkersHangAsTheyStartSaysSoInSeconds(t *testing.T) {
+	play(t, func(t *testing.T, r *rig) {
+		r.mu.Lock()
+		r.slower = 30 * time.Second
+		r.mu.Unlock()
+		for _, p := range r.alive() {
+			p.Kill()
+		}
+		began := time.Now()
+		if _, err := r.run("a"); !errors.Is(err, app.ErrNoWorker) || r.Trouble() == nil || time.Since(began) > 6*time.Second {
+			t.Errorf("after %v: %v, %v", time.Since(began), err, r.Trouble())
+		}
+		time.Sleep(30 * time.Second)
+		if _, err := r.run("a"); err != nil || r.Trouble() != nil {
+			t.Errorf("once one has started: %v, %v", err, r.Trouble())
 		}
 	})
 }

@@ -57,6 +57,7 @@ func startCommand(line string, pin *os.File, env ...string) (Process, error) {
 		closeAll(to, from, step, lifeline)
 		return nil, err
 	}
+	_ = killAtHangUp(watches, cmd.Process.Pid) // it may have ended
 	p := &osProcess{Reader: from, Writer: to, step: step}
 	p.kill = sync.OnceFunc(func() {
 		_ = syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) // it may have ended

@@ -12,6 +12,7 @@
 //	member.go    one frame's trip, and what follows when a worker exits, hangs or leaks
 //	burst.go     and when many do
 //	calls.go     the worker that runs providers
+//	services.go  those of the services that have been in one as it ended
 //	suspects.go  and the search for a call that ends it
 //	direct.go    a worker without a pool, for a program's own tests
 package worker

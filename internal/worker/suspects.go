@@ -15,7 +15,7 @@ import (
 // maxSuspects bounds [suspects.levels], since some calls never have another attempt.
 const maxSuspects = 1 << 16
 
-// suspects finds the call that ends the providers' worker, at the cost of no other call's attempts.
+// suspects finds the call that ends a service's worker, at the cost of no other call's attempts.
 //
 // Each interruption takes a call one level down, to a worker that has fewer at once. At the last level it is alone,
 // so a worker's end there is its own failure. It stays there until some attempt leaves its worker alive.
@@ -78,11 +78,9 @@ func awaitPlace(ctx context.Context, places chan struct{}) bool {
 
 // tidy ends the workers that have grown too large, and those that no suspect needs any more.
 func (s *suspects) tidy() {
-	for level, c := range s.callers {
+	for _, c := range s.callers {
 		c.checkMemory()
-		if level > 0 {
-			c.endIfIdle(surplusFor)
-		}
+		c.endIfIdle(surplusFor)
 	}
 }
 

@@ -29,4 +29,11 @@ var _ = guard([]safeguard{
 		pkg: "test/poison", test: "TestAFatalCallUsesUpNoAttemptOfOthers",
 		unseen: "a call may give up there",
 	},
+	{
+		name: "only a few runs of a handler compute at once",
+		file: "internal/admission/gate.go",
+		find: `if g.inside.Add(1) <= places {`, put: `if g.inside.Add(1) <= places || BROKEN {`,
+		test:   "TestAGateBoundsOnlyRunsThatCompute",
+		unseen: "computing takes no time there",
+	},
 })

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"strconv"
 	"strings"
 	"sync"
@@ -255,4 +256,16 @@ func refuseToStart(t *testing.T, env []string, cases []flawed) {
 			t.Errorf("%+v: %v\n%s", c, err, output)
 		}
 	}
+}
+
+func TestAWorkerThatRunsNoThreadDoesNotOutliveItsNode(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("skipped: only Linux ends it")
+	}
+	m := startMixed(t, python, 1)
+	m.await("/v1/actors/box/b/pack", "1", `{"goods": []}`, `"position":1`)
+	go m.request("/v1/actors/box/b/trouble", "2", `{"how": "backtrack"}`)
+	pid := m.awaitFile(m.flaw+".spinning", `\d+`)
+	m.Nodes[0].Kill()
+	awaitEnd(t, pid)
 }

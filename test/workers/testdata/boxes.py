@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import re
 import time
 from datetime import timedelta
 from pathlib import Path
@@ -110,6 +111,9 @@ def bill(t: kh.Turn[Box], m: Cents) -> None:
 def trouble(t: kh.Turn[Box], m: Trouble) -> int:
     if m.how == "exit":
         os._exit(3)
+    if m.how == "backtrack":  # during which no other thread runs
+        Path(os.environ["FLAW"] + ".spinning").write_text(str(os.getpid()))
+        re.match("(a+)+$", "a" * 60 + "!")
     while m.how == "hang":
         pass
     while m.how == "gorge":

@@ -6,6 +6,7 @@ import asyncio
 import inspect
 import os
 import threading
+from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import Future
 from typing import Any
@@ -21,6 +22,7 @@ def serve_calls(program: Program, pipes: Pipes, kind: bytes, content: bytes) -> 
     loop.set_exception_handler(report_in_loop)
     asyncio.set_event_loop(loop)
     tasks: dict[bytes, asyncio.Task[bytes]] = {}
+    threads = Threads()
 
     def finish(number: bytes, task: asyncio.Task[bytes]) -> None:
         del tasks[number]
@@ -30,7 +32,7 @@ def serve_calls(program: Program, pipes: Pipes, kind: bytes, content: bytes) -> 
     def take(kind: bytes, content: bytes) -> None:
         number = content[:4]
         if kind == CALL:
-            tasks[number] = loop.create_task(attempt(program, content[4:], in_threads=True))
+            tasks[number] = loop.create_task(attempt(program, content[4:], threads))
             tasks[number].add_done_callback(lambda task: finish(number, task))
         elif number in tasks:
             tasks[number].cancel()
@@ -47,11 +49,15 @@ def serve_calls(program: Program, pipes: Pipes, kind: bytes, content: bytes) -> 
     loop.run_forever()
 
 
-async def attempt(program: Program, request: bytes, *, in_threads: bool) -> bytes:
+async def attempt(program: Program, request: bytes, threads: Threads | None) -> bytes:
     try:
         provider, key, body, service = program.begin_call(request)
-        if in_threads and not inspect.iscoroutinefunction(provider):
-            reply = await asyncio.wrap_future(_in_thread(lambda: provider(key, body)))
+        if threads is not None and not inspect.iscoroutinefunction(provider):
+            assert service._provider is not None  # the manifest has seen to that
+            limit = service._provider.concurrency
+            if threads.running[service.name] >= limit:
+                return b"-"  # which counts no attempt
+            reply = await threads.run(service.name, limit, lambda: provider(key, body))
         else:
             reply = provider(key, body)
         if inspect.isawaitable(reply):
@@ -59,6 +65,33 @@ async def attempt(program: Program, request: bytes, *, in_threads: bool) -> byte
         return b".\t" + service._reply.dump(reply)[0]
     except (Exception, SystemExit) as error:
         return program.call_failure(error)
+
+
+class Threads:
+    """Counts each service's threads. One whose attempt was cancelled still has its request open."""
+
+    def __init__(self) -> None:
+        self.running: Counter[str] = Counter()
+        self._awaited: Counter[str] = Counter()
+
+    async def run(self, service: str, limit: int, work: Callable[[], Any]) -> Any:
+        def ended(result: asyncio.Future[Any]) -> None:
+            self.running[service] -= 1
+            result.exception()  # or asyncio would log one that nobody awaits
+
+        result = asyncio.wrap_future(_in_thread(work))
+        result.add_done_callback(ended)
+        self.running[service] += 1
+        self._awaited[service] += 1
+        try:
+            return await asyncio.shield(result)
+        except asyncio.CancelledError:
+            # They may all hang for ever. So the last heeds no cancellation, and the node replaces this worker.
+            if self._awaited[service] == 1 and self.running[service] >= limit:
+                await asyncio.wait([result])
+            raise
+        finally:
+            self._awaited[service] -= 1
 
 
 def _in_thread(work: Callable[[], Any]) -> Future[Any]:

@@ -189,4 +189,4 @@ class World:
         from ._calls import attempt
 
         with ThreadPoolExecutor(1) as thread:  # the test may have an event loop of its own
-            return thread.submit(asyncio.run, attempt(self._program, request, in_threads=False)).result()
+            return thread.submit(asyncio.run, attempt(self._program, request, threads=None)).result()
