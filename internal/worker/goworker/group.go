@@ -2,6 +2,8 @@ package goworker
 
 import (
 	"context"
+
+	"github.com/keelhaul/keelhaul/internal/host/invoke"
 )
 
 // fanOut is into how many groups the calls of a crashed child are split. Under load they
@@ -12,6 +14,22 @@ const fanOut = 4
 type split struct {
 	groups [fanOut]*group
 	dealt  int
+	// byCode, unless nil, has the group of each piece of code, whose calls then stay together. That sorting comes
+	// first and has workers of its own, so sound code does not wait for the searches among a fatal handler's calls.
+	byCode map[invoke.Code]int
+}
+
+// next returns the place in groups for a call of some code.
+func (s *split) next(code invoke.Code) int {
+	place, known := s.byCode[code]
+	if !known {
+		place = s.dealt % fanOut
+		s.dealt++
+	}
+	if s.byCode != nil {
+		s.byCode[code] = place
+	}
+	return place
 }
 
 // group is some calls that are repeated together, in a child that takes no others.
@@ -23,20 +41,26 @@ type group struct {
 
 	// Guarded by Pool.mu.
 	members, waiting int
+	code             invoke.Code // of the first
 	split            split
 }
 
 // enlist adds a call to the next of a split's groups.
-func (p *Pool) enlist(s *split) *group {
+func (p *Pool) enlist(s *split, code invoke.Code) *group {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	next := &s.groups[s.dealt%fanOut]
-	s.dealt++
+	next, room := &s.groups[s.next(code)], p.repeating
+	if s.byCode != nil {
+		room = p.sorting
+	}
 	if *next == nil || (*next).waiting == 0 {
-		*next = &group{started: make(chan struct{}), deserted: make(chan struct{})}
-		go p.keepChild(*next)
+		*next = &group{started: make(chan struct{}), deserted: make(chan struct{}), code: code}
+		go p.keepChild(*next, room)
 	}
 	g := *next
+	if s.byCode != nil && code != g.code && g.split.byCode == nil {
+		g.split.byCode = map[invoke.Code]int{}
+	}
 	g.members++
 	g.waiting++
 	return g
@@ -53,10 +77,10 @@ func (p *Pool) discharge(g *group) (alone bool) {
 }
 
 // keepChild starts a group's child when there is room for one, and kills it in the end.
-func (p *Pool) keepChild(g *group) {
+func (p *Pool) keepChild(g *group, room chan struct{}) {
 	select {
-	case p.repeating <- struct{}{}:
-		defer func() { <-p.repeating }()
+	case room <- struct{}{}:
+		defer func() { <-room }()
 	case <-g.deserted:
 		return
 	}

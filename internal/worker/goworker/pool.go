@@ -56,6 +56,7 @@ type Pool struct {
 
 	launch    Launch
 	repeating chan struct{}
+	sorting   chan struct{} // as many places again, for the groups of [split.byCode]
 	watching  chan struct{} // a place for each idle worker of runWatched
 
 	testing chan struct{} // held for the test of an idle worker, and guards sound
@@ -82,7 +83,7 @@ type sharedChild struct {
 func NewPool(launch Launch) *Pool {
 	return &Pool{
 		launch: launch, repeating: make(chan struct{}, maxRepeating), watching: make(chan struct{}, maxRepeating),
-		testing: make(chan struct{}, 1), interrupted: map[string]*split{},
+		sorting: make(chan struct{}, maxRepeating), testing: make(chan struct{}, 1), interrupted: map[string]*split{},
 	}
 }
 
@@ -151,7 +152,7 @@ func (p *Pool) runShared(ctx context.Context, t *trip) (next *split, err error) 
 
 // runInGroup is runShared for a call whose last worker has ended, or seized up.
 func (p *Pool) runInGroup(ctx context.Context, from *split, t *trip) (next *split, err error) {
-	g := p.enlist(from)
+	g := p.enlist(from, t.call.Code)
 	err = g.run(ctx, t)
 	alone := p.discharge(g)
 	if !alone && (invoke.Is(err, invoke.Crashed) || invoke.Is(err, invoke.Overran) && g.child.spoiled(err)) {
@@ -247,7 +248,7 @@ func (p *Pool) join() (*sharedChild, error) {
 			p.startErr, p.startFailed = err, time.Now()
 			return nil, err
 		}
-		s := &sharedChild{child: c}
+		s := &sharedChild{child: c, split: split{byCode: map[invoke.Code]int{}}}
 		s.idle = time.AfterFunc(keepIdle, func() { p.retireIfIdle(s) })
 		p.shared = s
 		go p.watch(s)

@@ -517,3 +517,39 @@ func TestCallsThatWaitForAWorkerDoNotPassItsMemoryTogether(t *testing.T) {
 		}
 	})
 }
+
+func TestSoundCodeDoesNotWaitForTheSearchAmongFatalCalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const setup = time.Second
+		p := NewPool(func() (Process, error) {
+			near, far := net.Pipe()
+			types := app.Registry{"t": {Handlers: map[string]*app.Handler{
+				"nap": program.Types["t"].Handlers["nap"],
+				"quit": {Run: func(app.Input) (app.Output, error) {
+					far.Close()
+					return app.Output{}, nil
+				}},
+			}}}
+			time.AfterFunc(setup, func() { Serve(far, invoke.Program{Types: types}, nil) })
+			return dying{near}, nil
+		})
+		var calls sync.WaitGroup
+		for range 200 {
+			calls.Go(func() {
+				if _, err := p.Run(t.Context(), handler("quit"), time.Minute); !invoke.Is(err, invoke.Crashed) {
+					t.Errorf("a fatal call got %v", err)
+				}
+			})
+			calls.Go(func() {
+				began := time.Now()
+				if _, err := p.Run(t.Context(), handler("nap"), time.Minute); err != nil || time.Since(began) > 6*setup {
+					t.Errorf("a sound call got %v after %v", err, time.Since(began))
+				}
+			})
+			time.Sleep(50 * time.Millisecond)
+		}
+		calls.Wait()
+		p.Close()
+		time.Sleep(time.Minute)
+	})
+}
