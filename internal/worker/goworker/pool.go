@@ -77,6 +77,7 @@ type sharedChild struct {
 	killed bool // by the pool
 	idle   *time.Timer
 	split  split
+	known  split // for the calls that have crashed before, and so need no sorting
 }
 
 // NewPool starts no process until it is used.
@@ -144,10 +145,13 @@ func (p *Pool) runShared(ctx context.Context, t *trip) (next *split, err error) 
 	}
 	err = s.run(ctx, t)
 	p.leave(s, invoke.Is(err, invoke.Overran))
-	if s.spoiled(err) {
-		return &s.split, err
+	switch {
+	case !s.spoiled(err):
+		return nil, err
+	case t.call.Crashed:
+		return &s.known, err
 	}
-	return nil, err
+	return &s.split, err
 }
 
 // runInGroup is runShared for a call whose last worker has ended, or seized up.
