@@ -17,4 +17,4 @@ A repeating timer's calls left all the same, also once the version had risen. Wi
 The keys must go back to the first loss, and the manual now says so for unsettled books too. Nothing checks that: a backup does not have the state, and `status` hides it under the second hold.
 `calls settle` after the second loss does the same. That is open as `second_loss_settles_the_first`.
 
-**Tests.** `TestBugLateCallBeforeVersion13`, `TestBugSecondLossSettlesTheFirst`, `TestReleasePromisesParkingOnlyWhereTheClusterDoesIt`.
+**Tests.** `TestBugLateCallBeforeVersion13`, `TestBugSecondLossSettlesTheFirst`, `TestCallsAreReleasedOnlyWhereEveryNodeParksRepeats`.

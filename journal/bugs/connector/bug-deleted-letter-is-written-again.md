@@ -12,4 +12,4 @@
 
 **Test.** `TestBugDeletedLetterIsWrittenAgain`, which is expected to fail.
 
-**Since.** The letter is still written again, but all its copies have one id for their retry, and count once. The test is `TestRefusalCountsOnceThoughItsLetterIsDeletedAndWrittenAgain`. See [336](../../decisions/336-sources-that-do-not-guess.md).
+**Since.** The letter is still written again, but all its copies have one id for their retry, and count once. The test is `TestRefusalCountsOnceThoughItsLetterIsDeleted`. See [336](../../decisions/336-sources-that-do-not-guess.md).

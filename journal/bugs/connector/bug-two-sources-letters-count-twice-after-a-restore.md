@@ -13,4 +13,4 @@ With one source, a letter that was put back with a refused id counted too.
 
 **The cost.** Each run of such a source reads the dead-letter topic once, when the first letter with an id is put back, and its records wait for that. It keeps a note of each refusal there.
 
-**Tests.** `TestLettersThatArePutBackAfterAReplayCountOnceInEachSource` and `TestLetterWithARefusedIDIsRefusedAfterARestore`.
+**Tests.** `TestLettersThatArePutBackAfterAReplayCountOnceInEachSource` and `TestLetterWithARefusedIDCountsOnceAfterARestore`.
