@@ -53,6 +53,9 @@ With --service it ends the hold that "calls hold" has put on that service, and n
 			if err == nil && seen != "" {
 				err = needParkingHosts(ctx, conn)
 			}
+			if err == nil && seen != "" {
+				err = warnOfLostHolds(ctx, conn, term.log)
+			}
 			settled := false
 			if err == nil && seen != "" {
 				settled, err = agreeToRelease(ctx, conn, term, files, yes)
@@ -114,6 +117,16 @@ func needParkingHosts(ctx context.Context, conn *connection) error {
 		}
 	}
 	return nil
+}
+
+// warnOfLostHolds comes before the operator is asked, since a release also ends a service's hold that was lost.
+func warnOfLostHolds(ctx context.Context, conn *connection, log io.Writer) error {
+	cluster, err := conn.view(ctx)
+	if err == nil && cluster.Unconfirmed != nil {
+		fmt.Fprintf(log, "The recovery may have lost a `calls hold`, or another setting. Now %v.\n"+
+			"See `keelhaul set confirm --help`.\n", cluster.Unconfirmed)
+	}
+	return err
 }
 
 // warnOfLateCalls says whether anything guards against a lost call that is made again after an unsettled release.

@@ -161,7 +161,14 @@ doubt are PARKED. No call leaves until you have looked at the calls and released
 	}
 	fmt.Fprintf(w, "The tokens of every shard go on from %d or more, by this node's clock. If a higher one\nmay have been given out, pass it as --tokens-above.\n", plan.TokenFloor)
 	if plan.Directory {
-		fmt.Fprintln(w, "The directory restarts from the newest copy of its table. That loses no actor's data.")
+		fmt.Fprintln(w, "The directory restarts from the newest copy of its table that is left.")
+	}
+	if plan.Settings != nil {
+		fmt.Fprintf(w, "Orders that it missed are LOST. In that copy %v.\n"+
+			"Give each again that is missing, before you release the calls.\n", plan.Settings)
+	}
+	if plan.Unconfirmed {
+		fmt.Fprintln(w, "Then run `keelhaul set confirm`. Until that no history expires.")
 	}
 	if len(plan.Replace) > 0 {
 		fmt.Fprintf(w, "The disks that were set aside on %s can then no longer be taken back. Their files are kept.\n", strings.Join(plan.Replace, ", "))

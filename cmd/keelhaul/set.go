@@ -1,10 +1,13 @@
 package main
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -19,7 +22,7 @@ const withdrawalVersion = 12
 
 func setCommand(conn *connection, term *terminal) *cobra.Command {
 	cmd := &cobra.Command{Use: "set", Short: "Change a setting of the cluster"}
-	cmd.AddCommand(setRetentionCommand(conn, term))
+	cmd.AddCommand(setRetentionCommand(conn, term), setConfirmCommand(conn, term))
 	cmd.AddCommand(&cobra.Command{
 		Use:   "disks-never-restored true|false",
 		Short: "State that " + neverRestoredUsage,
@@ -50,4 +53,48 @@ acknowledged messages may be lost. Set it to false before you put one back.`,
 		},
 	})
 	return cmd
+}
+
+func setConfirmCommand(conn *connection, term *terminal) *cobra.Command {
+	var yes bool
+	cmd := &cobra.Command{
+		Use:   "confirm",
+		Short: "State that the settings are right, after a forced recovery",
+		Long: `A recovery that restarts the directory has only the orders that its survivors had
+heard of. Give each again that is missing: "calls hold", "set retention", "archive
+start", "set disks-never-restored", and found a standby anew that it does not know.
+
+Confirm then shows the settings, and asks. Until you agree no history expires, nor
+do the bodies of a type with ShortenRetention, and disks-never-restored is not in force.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			ctx := cmd.Context()
+			cluster, err := conn.view(ctx)
+			if err != nil {
+				return err
+			}
+			if cluster.Unconfirmed != nil {
+				fmt.Fprintf(term.log, "Now %v.\n", cluster.Unconfirmed)
+				if err := confirmSettings(ctx, conn, term, cluster.History, yes); err != nil {
+					return err
+				}
+			}
+			done := map[string]any{"history": cluster.History, "confirmed": true}
+			return term.print(done, func(w io.Writer) { fmt.Fprintln(w, "No setting waits to be confirmed.") })
+		},
+	}
+	cmd.Flags().BoolVar(&yes, "yes", false, "do not ask")
+	return cmd
+}
+
+func confirmSettings(ctx context.Context, conn *connection, term *terminal, history string, yes bool) error {
+	if !yes {
+		fmt.Fprint(term.log, "If that is right, type yes: ")
+		if !strings.EqualFold(term.readLine(ctx), "yes") {
+			return errors.New("not confirmed; nothing was changed")
+		}
+	}
+	return conn.insist(ctx, func(time.Time) error {
+		return conn.call(ctx, http.MethodPost, "/v1/cluster/settings", api.Settings{Confirm: &history}, nil)
+	})
 }

@@ -160,6 +160,9 @@ func writeStatus(w io.Writer, cluster api.Cluster, verdict string) {
 	if cluster.DisksNeverRestored {
 		row(w, "Disks:", "never restored")
 	}
+	if cluster.Unconfirmed != nil {
+		row(w, "Settings:", "unconfirmed since a recovery, so no history expires; see `keelhaul set confirm --help`")
+	}
 	if cluster.CallsHeld != "" {
 		row(w, "Calls:", "held since a restore or a recovery; see `keelhaul calls --help`")
 	}

@@ -213,6 +213,15 @@ groups:
           description: Their deadlines run on. See `keelhaul doctor` and `keelhaul calls settle --help`.
           runbook_url: https://github.com/keelhaul/keelhaul/blob/main/docs/monitoring.md#keelhaulcallsunsettled
 
+      - alert: KeelhaulSettingsUnconfirmed
+        expr: max by (job) (keelhaul_node_settings_unconfirmed) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: A recovery may have lost settings, such as the archive, and no history expires.
+          description: See `keelhaul doctor` and `keelhaul set confirm --help`.
+          runbook_url: https://github.com/keelhaul/keelhaul/blob/main/docs/monitoring.md#keelhaulsettingsunconfirmed
+
       - alert: KeelhaulServiceHeld
         expr: max by (job, service) (keelhaul_host_service_held) > 0
         for: 30m

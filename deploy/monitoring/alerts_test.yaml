@@ -232,6 +232,15 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'keelhaul_node_settings_unconfirmed{job="ill",instance="n1"}', values: "1x20"}
+      - {series: 'keelhaul_node_settings_unconfirmed{job="well",instance="n1"}', values: "1x10 0x10"}
+    promql_expr_test:
+      - expr: count by (job, alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{labels: '{job="ill",alertname="KeelhaulSettingsUnconfirmed"}', value: 1}]
+
+  - interval: 1m
+    input_series:
       - {series: 'keelhaul_host_service_held{service="payments",job="ill",instance="n1"}', values: "1x40"}
       - {series: 'keelhaul_host_service_held{service="payments",job="well",instance="n1"}', values: "1x20 0x20"}
     promql_expr_test:

@@ -25,20 +25,25 @@ func (g operatorRoutes) vouchAll(x *exchange) error {
 
 // changeSettings serves POST /v1/cluster/settings.
 func (g operatorRoutes) changeSettings(x *exchange) error {
-	const form = `{"disks_never_restored": true or false}, or {"retention_ms": N}`
+	const form = `{"disks_never_restored": true or false}, {"retention_ms": N}, or {"confirm": "HISTORY"}`
 	var request api.Settings
 	if err := x.readOrder(&request, form); err != nil {
 		return err
-	} else if (request.DisksNeverRestored == nil) == (request.RetentionMs == nil) {
-		return invalid("%s takes %s", x.r.URL.Path, form)
 	}
 	ctx, cancel := x.workContext()
 	defer cancel()
 	var err error
-	if request.RetentionMs != nil {
+	switch request { // exactly one is given
+	case api.Settings{}:
+		err = invalid("%s takes %s", x.r.URL.Path, form)
+	case api.Settings{RetentionMs: request.RetentionMs}:
 		err = g.Operator.SetRetention(ctx, *request.RetentionMs)
-	} else {
+	case api.Settings{DisksNeverRestored: request.DisksNeverRestored}:
 		err = g.Disks.SetDisksNeverRestored(ctx, *request.DisksNeverRestored)
+	case api.Settings{Confirm: request.Confirm}:
+		err = g.Operator.ConfirmSettings(ctx, *request.Confirm)
+	default:
+		err = invalid("%s takes only one of %s", x.r.URL.Path, form)
 	}
 	if err != nil {
 		return err

@@ -191,6 +191,7 @@ func statuses(t *testing.T, w *httptest.ResponseRecorder) (got []int) {
 
 func (f *fake) VouchAll(context.Context, api.VouchAll) api.Vouchers { return api.Vouchers{} }
 func (f *fake) SetDisksNeverRestored(context.Context, bool) error   { return nil }
+func (*fake) ConfirmSettings(context.Context, string) error         { return nil }
 func (*fake) SetRetention(context.Context, int64) error             { return nil }
 func (*fake) HoldService(context.Context, api.ServiceHold) (api.HeldService, error) {
 	return api.HeldService{ServiceHold: api.ServiceHold{Service: "payments", SinceMs: 1}}, nil

@@ -14,6 +14,7 @@ type Operator interface {
 	Recover(context.Context, api.Recover) (api.Recovery, error)
 	ReleaseCalls(context.Context, api.ReleaseCalls) error
 	SetRetention(ctx context.Context, ms int64) error
+	ConfirmSettings(ctx context.Context, history string) error
 	// HoldService holds one or, if the order has a date, ends the hold that began then.
 	// It returns the date of the hold that is in force afterwards.
 	HoldService(context.Context, api.ServiceHold) (api.HeldService, error)

@@ -64,7 +64,7 @@ func (s *Maintenance) NewIDExpiry(visit func([]*Visit) error) IDExpiry {
 func (e IDExpiry) Run() {
 	s := e.s
 	types := slices.DeleteFunc(slices.Sorted(maps.Keys(s.Keeping)), func(t string) bool { return s.Keeping[t].IDsAfterEnd == 0 })
-	for more := len(types) > 0; more; more = wake.After(s.ctx, s.slack()) {
+	for more := len(types) > 0; more; more = wake.After(s.ctx, s.rest()) {
 		for _, actorType := range types {
 			if e.pass(actorType) != nil {
 				return

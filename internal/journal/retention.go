@@ -95,6 +95,9 @@ func (s *tenure) eraLength() time.Duration { return eraLengthOf(s.retention()) }
 // slack allows for the time between a turn and its acknowledgement.
 func (s *tenure) slack() time.Duration { return s.eraLength() / 8 }
 
+// rest is the time between two rounds of background work. A long retention does not stretch it, since it may be taken back.
+func (s *tenure) rest() time.Duration { return min(s.slack(), eraLengthOf(s.Retention)/8) }
+
 // eras are those that a shard may have rows of.
 type eras struct{ oldest, current uint32 }
 
@@ -150,7 +153,7 @@ func (s *Maintenance) Maintain() {
 		select {
 		case <-s.erased:
 			erased = true
-		case <-time.After(s.slack()):
+		case <-time.After(s.rest()):
 			erased = false
 			s.commit(s.ctx, func(*pb.Entry) {})
 		case <-s.ctx.Done():

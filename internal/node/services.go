@@ -32,6 +32,10 @@ func (o operator) SetRetention(ctx context.Context, ms int64) error {
 	return directory.SetRetention(ctx, o.Directory, ms)
 }
 
+func (o operator) ConfirmSettings(ctx context.Context, history string) error {
+	return directory.ConfirmSettings(ctx, o.Directory, history)
+}
+
 func serviceHolds(d *directory.Directory) func() api.ServiceHolds {
 	return func() api.ServiceHolds { return d.Table().ServiceHolds }
 }

@@ -28,6 +28,14 @@ func (l *life) newMonitor() *vitals.Monitor {
 		}
 		return 1
 	})
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "keelhaul_node_settings_unconfirmed", Help: "1 from a recovery of the directory until `keelhaul set confirm`.",
+	}, func() float64 {
+		if t := l.directory.Table(); t != nil && t.Unconfirmed {
+			return 1
+		}
+		return 0
+	})
 	cfg.registerExpiry(metrics)
 
 	types := map[string][]string{}

@@ -22,4 +22,11 @@ var _ = guard([]safeguard{
 		pkg: "internal/journal", test: "TestARestoredShardTakesNoTurnForOlderThanItIs",
 		unseen: "only a test of its own restores after a longer retention",
 	},
+	{
+		name: "recovery: no history expires by an unconfirmed retention",
+		file: "internal/cluster/placement",
+		find: "if s.Unconfirmed {", put: "if s.Unconfirmed && !BROKEN {",
+		pkg: "test/archive", test: "TestARecoveryTrustsNoSettingUntilItIsConfirmed",
+		unseen: "only a test of its own recovers from a node that missed an order",
+	},
 })

@@ -39,6 +39,9 @@ type Cluster struct {
 	RetentionMs int64 `json:"retention_ms,omitempty"`
 	// HeldServices are those whose calls an operator has held.
 	HeldServices []ServiceHold `json:"held_services,omitempty"`
+	// Unconfirmed is there from a recovery that restarted the directory until [Settings.Confirm]. No history expires
+	// meanwhile, and DisksNeverRestored is not in force.
+	Unconfirmed *KeptSettings `json:"unconfirmed_settings,omitempty"`
 	// LostShards lists the first of the shards that Shards.Lost counts.
 	LostShards    []ident.Shard `json:"lost_shards,omitempty"`
 	DirectoryLost bool          `json:"directory_lost,omitempty"`

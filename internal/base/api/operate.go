@@ -63,6 +63,9 @@ type Recovery struct {
 	// Unread lists the nodes that have set aside a disk on which some replicas, or all, cannot be read.
 	// Those count as lost, and may have had later turns than any that is kept.
 	Unread []string `json:"unread,omitempty"`
+	// Settings are what the cluster goes on with, if the directory is restarted. Unconfirmed is as in [Cluster].
+	Settings    *KeptSettings `json:"settings,omitempty"`
+	Unconfirmed bool          `json:"unconfirmed,omitempty"`
 	// Archive is nil if the cluster has none, or no shard is restarted.
 	Archive *ArchivedTurns `json:"archive,omitempty"`
 }

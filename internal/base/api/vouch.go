@@ -29,4 +29,6 @@ type Settings struct {
 	DisksNeverRestored *bool `json:"disks_never_restored,omitempty"`
 	// RetentionMs likewise.
 	RetentionMs *int64 `json:"retention_ms,omitempty"`
+	// Confirm is the id of a history, and the operator's word that its recovery has lost no setting that still matters.
+	Confirm *string `json:"confirm,omitempty"`
 }

@@ -39,7 +39,7 @@ func encodeRows(rows placement.Rows) *pb.Update {
 			Ancestors: encodeHistories(s.Descent.Ancestors), Rivals: encodeHistories(s.Descent.Rivals),
 			ServiceHolds:   encodeServiceHolds(s.ServiceHolds),
 			RetentionSetMs: s.RetentionSet.Milliseconds(), LeastRetentionMs: s.LeastRetention.Milliseconds(),
-			Archive: encodeArchiving(s.Archive), Standby: encodeStandby(s.Standby),
+			Archive: encodeArchiving(s.Archive), Standby: encodeStandby(s.Standby), Unconfirmed: s.Unconfirmed,
 		}
 	}
 	if s := rows.Schemas; s != nil {
@@ -63,6 +63,7 @@ func decodeRows(u *pb.Update) placement.Rows {
 			LeastRetention: time.Duration(s.LeastRetentionMs) * time.Millisecond,
 			Archive:        decodeArchiving(s.Archive),
 			Standby:        decodeStandby(s.Standby),
+			Unconfirmed:    s.Unconfirmed,
 			Descent: placement.Descent{
 				Ancestors: decodeHistories(s.Ancestors), Rivals: decodeHistories(s.Rivals), FoundedAt: s.FoundedAt, TokenFloor: ident.Token(s.TokenFloor),
 			},

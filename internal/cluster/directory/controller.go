@@ -349,6 +349,9 @@ func (c *controller) serve(ctx context.Context, from ident.Node, request *pb.Req
 		return c.submit(ctx, func(t *placement.Table) (placement.Rows, error) { return releaseCalls(t, request, now) })
 	case *pb.Request_RetentionMs:
 		return c.submit(ctx, func(t *placement.Table) (placement.Rows, error) { return setRetention(t, r.RetentionMs) })
+	case *pb.Request_ConfirmSettings:
+		history := ident.History(r.ConfirmSettings)
+		return c.submit(ctx, func(t *placement.Table) (placement.Rows, error) { return confirmSettings(t, history) })
 	case *pb.Request_ServiceHold:
 		now, _ := c.members.Time()
 		return c.submit(ctx, func(t *placement.Table) (placement.Rows, error) { return holdService(t, r.ServiceHold, now) })

@@ -126,7 +126,7 @@ func (d *Directory) Init(ctx context.Context, request api.Init) error {
 // Eras of under a second would keep an idle cluster busy. The upper limit keeps ages from overflowing.
 const (
 	minRetention = 7 * time.Second
-	maxRetention = 100 * 365 * 24 * time.Hour
+	maxRetention = placement.MaxRetention
 )
 
 // checkRetention lets a restore keep whatever its backup had, since an earlier release took any.

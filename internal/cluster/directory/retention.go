@@ -25,7 +25,7 @@ func SetRetention(ctx context.Context, d *Directory, ms int64) error {
 
 func setRetention(t *placement.Table, ms int64) (rows placement.Rows, _ error) {
 	wanted := time.Duration(ms) * time.Millisecond
-	if now, least := t.Retentions(); wanted != now {
+	if _, least := t.Retentions(); wanted != t.StatedRetention() {
 		rows.Settings = new(t.Settings)
 		rows.Settings.RetentionSet, rows.Settings.LeastRetention = wanted, min(least, wanted)
 	}

@@ -3,6 +3,7 @@ package directory
 import (
 	"context"
 	"slices"
+	"strconv"
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
@@ -53,6 +54,33 @@ func setDisksNeverRestored(t *placement.Table, never bool) (rows placement.Rows,
 	if t.DisksNeverRestored != never {
 		rows.Settings = new(t.Settings)
 		rows.Settings.DisksNeverRestored = never
+	}
+	return rows, nil
+}
+
+// ConfirmSettings ends [placement.Settings.Unconfirmed] in a history. It may be repeated. Its errors are [*api.Error].
+func ConfirmSettings(ctx context.Context, d *Directory, history string) error {
+	id, err := strconv.ParseUint(history, 16, 64)
+	if err != nil {
+		return api.Errorf(api.CodeInvalid, "%.40q is no history's id; `keelhaul status` shows the cluster's", history)
+	}
+	t, err := d.enrolled()
+	if err != nil {
+		return err
+	} else if t.ClusterVersion < api.UnconfirmedSettingsVersion { // none waits, and the leader may not know the request
+		return nil
+	}
+	return d.order(ctx, t, &pb.Request{Kind: &pb.Request_ConfirmSettings{ConfirmSettings: id}})
+}
+
+func confirmSettings(t *placement.Table, history ident.History) (rows placement.Rows, _ error) {
+	if history != t.History {
+		return rows, api.Errorf(api.CodeConflict, "the cluster's history is not %v, and nothing was confirmed: "+
+			"another recovery may have followed, so check the settings again", history)
+	}
+	if t.Unconfirmed {
+		rows.Settings = new(t.Settings)
+		rows.Settings.Unconfirmed = false
 	}
 	return rows, nil
 }

@@ -42,8 +42,10 @@ func (d *Directory) Status() api.Cluster {
 	status.CallsHeld, status.BreaksMs, status.Lineage = t.Hold(), t.Breaks(), t.Lineage().String()
 	status.CallsUnsettled, status.EarlierLosses = t.Unsettled(), t.HasEarlierLosses()
 	status.AllBreaksDated, status.HeldServices = t.AllBreaksDated(), t.ServiceHolds.InForce()
-	retention, _ := t.Retentions()
-	status.RetentionMs = retention.Milliseconds()
+	status.RetentionMs = t.StatedRetention().Milliseconds()
+	if t.Unconfirmed {
+		status.Unconfirmed = t.Kept()
+	}
 	status.Successor = t.Archive.Successor
 	if t.StandsBy() { // it has nothing to hold or to sweep yet
 		status.StandbyOf, status.CallsHeld, status.Sweeping = t.Standby.Place, "", false

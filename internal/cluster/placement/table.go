@@ -72,6 +72,10 @@ type Settings struct {
 	// an old copy that is put back all the same can lose acknowledged turns. See journal/decisions/193-a-power-cut-that-kills-a-machine.md.
 	DisksNeverRestored bool
 
+	// Unconfirmed says that a recovery took these settings from a copy of the table, which may have missed an
+	// operator's orders, and that no operator has checked them since. Those that can lose data are not in force.
+	Unconfirmed bool
+
 	// CallsReleased is the history in which calls may leave, since the date CallsReleasedMs. See [Settings.CallsHeld].
 	CallsReleased   ident.History
 	CallsReleasedMs int64
@@ -97,9 +101,31 @@ type Settings struct {
 	Stamp uint64 // the table version that last changed this row
 }
 
-// Retentions returns the retention, and the least that this cluster has had, or one that it was restored from.
+// MaxRetention is as good as for ever.
+const MaxRetention = 100 * 365 * 24 * time.Hour
+
+// StatedRetention is the last that an operator is known to have chosen.
+func (s Settings) StatedRetention() time.Duration { return cmp.Or(s.RetentionSet, s.Retention) }
+
+// Retentions returns the retention in force, and the least that this cluster has had, or one that it was restored from.
 func (s Settings) Retentions() (now, least time.Duration) {
-	return cmp.Or(s.RetentionSet, s.Retention), cmp.Or(s.LeastRetention, s.Retention)
+	least = cmp.Or(s.LeastRetention, s.Retention)
+	if s.Unconfirmed {
+		return MaxRetention, least
+	}
+	return s.StatedRetention(), least
+}
+
+// Kept lists what an operator must check after a recovery.
+func (s Settings) Kept() *api.KeptSettings {
+	kept := &api.KeptSettings{
+		RetentionMs: s.StatedRetention().Milliseconds(), DisksNeverRestored: s.DisksNeverRestored,
+		Archive: s.Archive.Place, Standby: s.Archive.Followed,
+	}
+	for _, hold := range s.ServiceHolds.InForce() {
+		kept.HeldServices = append(kept.HeldServices, hold.Service)
+	}
+	return kept
 }
 
 // StandsBy reports whether the cluster follows an archive, and has not been promoted. It is then Restoring.

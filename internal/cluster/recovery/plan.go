@@ -65,7 +65,16 @@ func conflict(format string, args ...any) error { return api.Errorf(api.CodeConf
 func (p *Plan) Found(id ident.History) {
 	next, settings := p.successor(id), p.Next.Settings
 	settings.History, settings.Descent = id, placement.Descent{Ancestors: next.Ancestors, Rivals: next.Rivals, TokenFloor: Stagger(p.floor, id)}
+	settings.Unconfirmed = p.leavesUnconfirmed()
 	p.Rows.Settings = &settings
+}
+
+// mayMissOrders reports whether the plan goes on from a table that no quorum vouches for.
+// A standby takes its primary's orders from the archive.
+func (p *Plan) mayMissOrders() bool { return p.Forced && !p.Next.StandsBy() }
+
+func (p *Plan) leavesUnconfirmed() bool {
+	return p.Next.Unconfirmed || p.mayMissOrders() && p.Next.ClusterVersion >= api.UnconfirmedSettingsVersion
 }
 
 func (p *Plan) successor(id ident.History) History {
@@ -175,6 +184,9 @@ func (p *Plan) Describe() api.Recovery {
 	plan := api.Recovery{
 		Retire: p.names(p.Retire), Replace: p.names(p.Replace), Readmit: p.names(p.Readmit),
 		Directory: p.Forced, TokenFloor: p.floor, OldFolders: request.OldFolders,
+	}
+	if p.mayMissOrders() {
+		plan.Settings, plan.Unconfirmed = t.Kept(), p.leavesUnconfirmed()
 	}
 	for _, h := range p.survey.Met {
 		plan.GivesUp = append(plan.GivesUp, h.ID.String())

@@ -112,7 +112,9 @@ func (e *evidence) proven() bool {
 // It does not for a machine that is known to have been reverted, whose page is still there.
 func (e *evidence) stated(t *placement.Table) bool { return neverRestored(t) && e.origin.Rebooted }
 
-func neverRestored(t *placement.Table) bool { return t != nil && t.DisksNeverRestored }
+func neverRestored(t *placement.Table) bool {
+	return t != nil && !t.Unconfirmed && t.DisksNeverRestored
+}
 
 // disputed reports whether any peer has seen another disk of this identity.
 func (e *evidence) disputed() bool {

@@ -37,6 +37,7 @@ func Diagnose(v *api.Vitals) []api.Finding {
 		d.unreadable()
 		d.work()
 		d.sweep()
+		d.unconfirmed()
 		d.setup()
 		d.expiries()
 		d.found = closedFindings(v, append(d.found, archiveFindings(v.Reports)...))
@@ -279,6 +280,14 @@ func (d *diagnosis) crashes() {
 	for _, code := range slices.Sorted(maps.Keys(nodes)) {
 		d.add("crash", api.Warning, nodes[code], fmt.Sprintf("On %s, %s failed for %q: %s.", list(nodes[code]), code, example[code].Actor, example[code].Reason),
 			"That code now runs in a child process, which is slower. `keelhaul parked show` has the crash of a parked message. Mend the code and deploy.")
+	}
+}
+
+func (d *diagnosis) unconfirmed() {
+	if kept := d.Cluster.Unconfirmed; kept != nil {
+		d.add("settings_unconfirmed", api.Warning, nil,
+			fmt.Sprintf("A recovery may have lost the latest settings, so no history expires. Now %v.", kept),
+			"Give each order again that is missing, before you release the calls. Then run `keelhaul set confirm`.")
 	}
 }
 

@@ -70,7 +70,8 @@ func TestEachAilmentHasItsFindingAndNoOther(t *testing.T) {
 		"tokens_expire":     func(v *api.Vitals, _ n3) { v.Reports["n1"].Expiries.Tokens = []string{"carrier"} },
 		"calls_held":        func(v *api.Vitals, _ n3) { v.Cluster.CallsHeld = "1" },
 
-		"calls_unsettled": func(v *api.Vitals, _ n3) { v.Cluster.CallsUnsettled = "1" },
+		"settings_unconfirmed": func(v *api.Vitals, _ n3) { v.Cluster.Unconfirmed = new(api.KeptSettings) },
+		"calls_unsettled":      func(v *api.Vitals, _ n3) { v.Cluster.CallsUnsettled = "1" },
 	} {
 		v := healthy()
 		ail(v, v.Reports["n3"])

@@ -147,6 +147,7 @@ type Settings struct {
 	LeastRetentionMs   int64                  `protobuf:"varint,442,opt,name=least_retention_ms,json=leastRetentionMs,proto3" json:"least_retention_ms,omitempty"` // likewise
 	Archive            *Archiving             `protobuf:"bytes,420,opt,name=archive,proto3" json:"archive,omitempty"`                                              // from cluster version 13
 	Standby            *Standby               `protobuf:"bytes,520,opt,name=standby,proto3" json:"standby,omitempty"`                                              // likewise
+	Unconfirmed        bool                   `protobuf:"varint,640,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`                                     // from cluster version 14
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -382,6 +383,13 @@ func (x *Settings) GetStandby() *Standby {
 		return x.Standby
 	}
 	return nil
+}
+
+func (x *Settings) GetUnconfirmed() bool {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return false
 }
 
 // Standby is api.Standby.
@@ -1266,6 +1274,7 @@ type Request struct {
 	//	*Request_SettleAllLosses
 	//	*Request_ServiceHold
 	//	*Request_RetentionMs
+	//	*Request_ConfirmSettings
 	//	*Request_LeapFrom
 	Kind isRequest_Kind `protobuf_oneof:"kind"`
 	Page *Cursor        `protobuf:"bytes,30,opt,name=page,proto3" json:"page,omitempty"` // for pull and survey: send a large update in pages, from here on
@@ -1550,6 +1559,15 @@ func (x *Request) GetRetentionMs() int64 {
 	return 0
 }
 
+func (x *Request) GetConfirmSettings() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Request_ConfirmSettings); ok {
+			return x.ConfirmSettings
+		}
+	}
+	return 0
+}
+
 func (x *Request) GetLeapFrom() uint64 {
 	if x != nil {
 		if x, ok := x.Kind.(*Request_LeapFrom); ok {
@@ -1711,6 +1729,10 @@ type Request_RetentionMs struct {
 	RetentionMs int64 `protobuf:"varint,441,opt,name=retention_ms,json=retentionMs,proto3,oneof"` // likewise
 }
 
+type Request_ConfirmSettings struct {
+	ConfirmSettings uint64 `protobuf:"fixed64,640,opt,name=confirm_settings,json=confirmSettings,proto3,oneof"` // of this history; from cluster version 14
+}
+
 type Request_LeapFrom struct {
 	LeapFrom uint64 `protobuf:"varint,175,opt,name=leap_from,json=leapFrom,proto3,oneof"` // the caller was vouched for when its table had this version
 }
@@ -1766,6 +1788,8 @@ func (*Request_SettleAllLosses) isRequest_Kind() {}
 func (*Request_ServiceHold) isRequest_Kind() {}
 
 func (*Request_RetentionMs) isRequest_Kind() {}
+
+func (*Request_ConfirmSettings) isRequest_Kind() {}
 
 func (*Request_LeapFrom) isRequest_Kind() {}
 
@@ -3079,7 +3103,7 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\bsettings\x18\x04 \x01(\v2\x1c.keelhaul.directory.SettingsR\bsettings\x125\n" +
 	"\aschemas\x187 \x01(\v2\x1b.keelhaul.directory.SchemasR\aschemas\x124\n" +
 	"\amembers\x18\x05 \x03(\v2\x1a.keelhaul.directory.MemberR\amembers\x121\n" +
-	"\x06shards\x18\x06 \x03(\v2\x19.keelhaul.directory.ShardR\x06shards\"\x9d\b\n" +
+	"\x06shards\x18\x06 \x03(\v2\x19.keelhaul.directory.ShardR\x06shards\"\xc0\b\n" +
 	"\bSettings\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x04R\x05stamp\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x18\n" +
@@ -3111,7 +3135,8 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x10retention_set_ms\x18\xb9\x03 \x01(\x03R\x0eretentionSetMs\x12-\n" +
 	"\x12least_retention_ms\x18\xba\x03 \x01(\x03R\x10leastRetentionMs\x128\n" +
 	"\aarchive\x18\xa4\x03 \x01(\v2\x1d.keelhaul.directory.ArchivingR\aarchive\x126\n" +
-	"\astandby\x18\x88\x04 \x01(\v2\x1b.keelhaul.directory.StandbyR\astandby\"\xdb\x01\n" +
+	"\astandby\x18\x88\x04 \x01(\v2\x1b.keelhaul.directory.StandbyR\astandby\x12!\n" +
+	"\vunconfirmed\x18\x80\x05 \x01(\bR\vunconfirmed\"\xdb\x01\n" +
 	"\aStandby\x12\x14\n" +
 	"\x05place\x18\x01 \x01(\tR\x05place\x12\x18\n" +
 	"\aprimary\x18\x02 \x01(\tR\aprimary\x12\x19\n" +
@@ -3195,7 +3220,7 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\blearners\x18\a \x01(\bR\blearners\x12\x1c\n" +
 	"\tunreached\x18\b \x03(\x06R\tunreached\"?\n" +
 	"\aReports\x124\n" +
-	"\areports\x18\x01 \x03(\v2\x1a.keelhaul.directory.ReportR\areports\"\xc7\n" +
+	"\areports\x18\x01 \x03(\v2\x1a.keelhaul.directory.ReportR\areports\"\xf5\n" +
 	"\n" +
 	"\aRequest\x12\x14\n" +
 	"\x04pull\x18\x01 \x01(\x04H\x00R\x04pull\x12\x16\n" +
@@ -3224,7 +3249,8 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\fsettle_calls\x18\x9a\x03 \x01(\x06H\x00R\vsettleCalls\x12-\n" +
 	"\x11settle_all_losses\x18\x9c\x04 \x01(\x06H\x00R\x0fsettleAllLosses\x12E\n" +
 	"\fservice_hold\x18\xb8\x03 \x01(\v2\x1f.keelhaul.directory.ServiceHoldH\x00R\vserviceHold\x12$\n" +
-	"\fretention_ms\x18\xb9\x03 \x01(\x03H\x00R\vretentionMs\x12\x1e\n" +
+	"\fretention_ms\x18\xb9\x03 \x01(\x03H\x00R\vretentionMs\x12,\n" +
+	"\x10confirm_settings\x18\x80\x05 \x01(\x06H\x00R\x0fconfirmSettings\x12\x1e\n" +
 	"\tleap_from\x18\xaf\x01 \x01(\x04H\x00R\bleapFrom\x12.\n" +
 	"\x04page\x18\x1e \x01(\v2\x1a.keelhaul.directory.CursorR\x04page\x12\x14\n" +
 	"\x05relay\x18\x1f \x01(\bR\x05relay\x12\x16\n" +
@@ -3471,6 +3497,7 @@ func file_internal_cluster_directory_directorypb_directory_proto_init() {
 		(*Request_SettleAllLosses)(nil),
 		(*Request_ServiceHold)(nil),
 		(*Request_RetentionMs)(nil),
+		(*Request_ConfirmSettings)(nil),
 		(*Request_LeapFrom)(nil),
 	}
 	type x struct{}

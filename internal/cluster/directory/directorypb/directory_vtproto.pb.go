@@ -148,6 +148,18 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Unconfirmed {
+		i--
+		if m.Unconfirmed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.CallsSettled != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CallsSettled))
@@ -1723,6 +1735,21 @@ func (m *Request_SettleAllLosses) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 	dAtA[i] = 0xe1
 	return len(dAtA) - i, nil
 }
+func (m *Request_ConfirmSettings) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_ConfirmSettings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= 8
+	binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ConfirmSettings))
+	i--
+	dAtA[i] = 0x28
+	i--
+	dAtA[i] = 0x81
+	return len(dAtA) - i, nil
+}
 func (m *Greeting) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -3131,6 +3158,9 @@ func (m *Settings) SizeVT() (n int) {
 	if m.CallsSettled != 0 {
 		n += 10
 	}
+	if m.Unconfirmed {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3741,6 +3771,15 @@ func (m *Request_Mirror) SizeVT() (n int) {
 	return n
 }
 func (m *Request_SettleAllLosses) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 10
+	return n
+}
+func (m *Request_ConfirmSettings) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -5188,6 +5227,26 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 			}
 			m.CallsSettled = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 640:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unconfirmed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unconfirmed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8167,6 +8226,17 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.Kind = &Request_SettleAllLosses{SettleAllLosses: v}
+		case 640:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmSettings", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Kind = &Request_ConfirmSettings{ConfirmSettings: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
