@@ -16,6 +16,7 @@ import (
 	"context"
 	"net/http"
 	"net/url"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -165,15 +166,23 @@ func (g *Gateway) receive(x *exchange) (*route, error) {
 		err = checkPath(x.r)
 	}
 	if err == nil && x.r.URL.RawQuery != "" && route.audience != senders { // no send reads its query, and a webhook's may be anything
-		err = checkQuery(x.r)
+		err = checkQuery(x.r, route.parameters)
 	}
 	return route, err
 }
 
 // checkQuery comes before every [url.URL.Query], which would take a parameter that it cannot parse for one that is left out.
-func checkQuery(r *http.Request) error {
-	if _, err := url.ParseQuery(r.URL.RawQuery); err != nil {
+func checkQuery(r *http.Request, allowed []string) error {
+	query, err := url.ParseQuery(r.URL.RawQuery)
+	if err != nil {
 		return invalid("the query is malformed: %.100v", err)
+	} else if allowed == nil {
+		return nil
+	}
+	for name, values := range query {
+		if !slices.Contains(allowed, name) || len(values) > 1 {
+			return invalid("the parameter %.40q is unknown or repeated; this route takes %q, each once", name, allowed)
+		}
 	}
 	return nil
 }

@@ -23,6 +23,14 @@ type route struct {
 	serve  func(*exchange) error
 	routeMetrics
 	audience audience
+	// parameters, unless nil, are all that its query may have.
+	parameters []string
+}
+
+// taking is for a listing, which must not pass over a condition that it does not know: it would list too much.
+func (r *route) taking(parameters ...string) *route {
+	r.parameters = parameters
+	return r
 }
 
 // routes matches paths by hand, because [http.ServeMux] cleans them first, and
@@ -61,14 +69,14 @@ func (g *Gateway) newRoutes() routes {
 		send:     post("send", g.send).to(senders),
 		read:     get("read", reads.read).to(actorReaders),
 		erase:    &route{http.MethodDelete, g.erase, g.metrics.forRoute("erase"), erasers},
-		list:     get("list", browse.listActors).to(typeReaders),
-		states:   get("states", browse.listStates).to(typeReaders),
+		list:     get("list", browse.listActors).to(typeReaders).taking("prefix", "after", "limit"),
+		states:   get("states", browse.listStates).to(typeReaders).taking("after", "limit"),
 		unknown:  get("unknown", noSuchRoute).to(anyToken),
-		items:    get("items", browse.items).to(actorReaders),
+		items:    get("items", browse.items).to(actorReaders).taking("after", "limit"),
 		indexes:  newIndexRoutes(types, g.Indexes, get),
 		webhooks: webhookRoutes{post("webhook", g.send).to(senders), get("webhook_pointers", g.describeWebhook).to(senders)},
 		views: map[string]*route{
-			"history":   get("history", reads.history).to(actorReaders),
+			"history":   get("history", reads.history).to(actorReaders).taking("from", "limit", "recoveries"),
 			"watch":     get("watch", watches.watch).to(actorReaders),
 			"pending":   get("pending", browse.pending).to(actorReaders),
 			"placement": get("placement", reads.placement).to(actorReaders),
@@ -93,24 +101,24 @@ func (g *Gateway) newRoutes() routes {
 			"/v1/standby/promote":   post("archive", promoteStandby(g.Archive)),
 			"/v1/restore/rows":      post("restore_rows", backups.loadRows),
 			"/v1/restore/finish":    post("restore_finish", backups.finishRestore),
-			"/v1/mail":              get("mail", parked.listForgotten).to(readers),
+			"/v1/mail":              get("mail", parked.listForgotten).to(readers).taking("after"),
 			"/v1/mail/release":      post("mail_release", parked.releaseMail),
-			"/v1/parked":            get("parked", parked.listStuck(false)).to(readers),
+			"/v1/parked":            get("parked", parked.listStuck(false)).to(readers).taking("after"),
 			"/v1/parked/message":    get("parked_message", parked.showParked).to(readers),
 			"/v1/parked/retry":      post("parked_retry", parked.unpark(false)),
 			"/v1/parked/skip":       post("parked_skip", parked.unpark(true)),
-			"/v1/calls":             get("calls", calls.listCalls).to(readers),
-			"/v1/calls/keys":        get("calls_keys", calls.callKeys),
+			"/v1/calls":             get("calls", calls.listCalls).to(readers).taking("failing", "after"),
+			"/v1/calls/keys":        get("calls_keys", calls.callKeys).taking("after"),
 			"/v1/calls/answer":      post("calls_answer", calls.endCall(true)),
 			"/v1/calls/skip":        post("calls_skip", calls.endCall(false)),
 			"/v1/calls/hold":        post("calls_hold", holdService(g.Operator)),
 			"/v1/calls/release":     post("calls_release", calls.releaseCalls),
 			"/v1/turns":             get("turns", redos.search).to(readers),
 			"/v1/redo":              post("redo", redos.redo),
-			"/v1/refused":           get("refused", parked.listStuck(true)).to(readers),
-			"/v1/usage":             get("usage", countUsage(g.Stored)).to(readers),
+			"/v1/refused":           get("refused", parked.listStuck(true)).to(readers).taking("after"),
+			"/v1/usage":             get("usage", countUsage(g.Stored)).to(readers).taking("sample", "after"),
 			"/v1/values":            get("values", values.census).to(readers),
-			"/v1/values/old":        get("values_old", values.leftovers).to(readers),
+			"/v1/values/old":        get("values_old", values.leftovers).to(readers).taking("after"),
 			"/healthz":              get("healthz", healthz).to(anyone),
 			"/readyz":               get("readyz", g.readyz).to(anyone),
 			"/metrics":              get("metrics", metrics.scrape).to(scrapers),
