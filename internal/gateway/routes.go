@@ -46,10 +46,10 @@ type routes struct {
 
 func (g *Gateway) newRoutes() routes {
 	get := func(name string, serve func(*exchange) error) *route {
-		return &route{http.MethodGet, serve, g.metrics.forRoute(name), admins}
+		return &route{http.MethodGet, serve, g.metrics.forRoute(name), admins, nil}
 	}
 	post := func(name string, serve func(*exchange) error) *route {
-		return &route{http.MethodPost, serve, g.metrics.forRoute(name), admins}
+		return &route{http.MethodPost, serve, g.metrics.forRoute(name), admins, nil}
 	}
 	var (
 		types   = catalog{g.Types}
@@ -68,7 +68,7 @@ func (g *Gateway) newRoutes() routes {
 	rs := routes{
 		send:     post("send", g.send).to(senders),
 		read:     get("read", reads.read).to(actorReaders),
-		erase:    &route{http.MethodDelete, g.erase, g.metrics.forRoute("erase"), erasers},
+		erase:    &route{http.MethodDelete, g.erase, g.metrics.forRoute("erase"), erasers, nil},
 		list:     get("list", browse.listActors).to(typeReaders).taking("prefix", "after", "limit"),
 		states:   get("states", browse.listStates).to(typeReaders).taking("after", "limit"),
 		unknown:  get("unknown", noSuchRoute).to(anyToken),
