@@ -6,6 +6,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
+	"github.com/keelhaul/keelhaul/internal/base/limits"
 	"github.com/keelhaul/keelhaul/internal/base/wake"
 	"github.com/keelhaul/keelhaul/internal/journal"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
@@ -29,17 +30,28 @@ var callDoubts = map[pb.Doubt]struct{ kind, reason string }{
 const callDoubtAdvice = "compare it, in `keelhaul calls list`, with the service's books; " +
 	"`keelhaul calls answer` it if that is done, and `keelhaul parked retry` it if it is to leave"
 
-// kindOfCallDoubt is empty for mail. Below cluster version 13 every doubt of a call is stored as that of an erasure,
+// callDoubtOf says why a message was parked. Below cluster version 13 every doubt of a call is stored as that of an erasure,
 // and only the reason says which it is. Under that kind, it could not be retried without those of erased actors.
-func kindOfCallDoubt(p *pb.Stuck) string {
+func callDoubtOf(p *pb.Stuck) pb.Doubt {
 	if p.Doubt == pb.Doubt_ERASED_ANSWER {
-		for _, doubt := range callDoubts {
-			if strings.HasPrefix(p.Record.Reason, doubt.reason) {
-				return doubt.kind
+		for doubt, told := range callDoubts {
+			if strings.HasPrefix(p.Record.Reason, told.reason) {
+				return doubt
 			}
 		}
 	}
-	return callDoubts[p.Doubt].kind
+	return p.Doubt
+}
+
+// kindOfCallDoubt is empty for mail.
+func kindOfCallDoubt(p *pb.Stuck) string { return callDoubts[callDoubtOf(p)].kind }
+
+// reasonAfterFailure keeps a call's doubt in front, since a failed retry has not ended it.
+func reasonAfterFailure(p *pb.Stuck, failure string) string {
+	if doubt, inDoubt := callDoubts[callDoubtOf(p)]; inDoubt {
+		return limits.Cut(doubt.reason+"; a retry has failed: "+failure, limits.Reason)
+	}
+	return failure
 }
 
 // doubtsOf is [journal.DoubtsOf] for the present.

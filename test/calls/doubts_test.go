@@ -252,6 +252,27 @@ func TestLateCallWaitsForAnOperatorAfterAReleaseAtVersion12(t *testing.T) {
 	}
 }
 
+func TestFailedRetryLeavesACallItsDoubt(t *testing.T) {
+	for name, version := range map[string]uint32{"parked at version 12": 12, "parked today": journal.Version} {
+		t.Run(name, func(t *testing.T) {
+			inShopAt(t, version, func(s *shop) {
+				parked := s.loseAndRemake(order{Cents: 900})
+				s.be(broken)
+				for range 2 {
+					s.post("/v1/parked/retry", "", api.Unpark{Actor: parked.Actor, ID: parked.ID})
+					reason := s.onlyDoubt(api.KeyMayDiffer).Reason
+					if strings.Count(reason, "the bank answered 503") != 1 {
+						t.Errorf("the reason is %q", reason)
+					}
+				}
+				s.be(sound)
+				s.retry(parked)
+				s.wantEndings("paid 900")
+			})
+		})
+	}
+}
+
 // A host of version 12 has made the call after the release, and was upgraded before it tried it.
 func TestCallThatAnOldHostMadeAfterTheReleaseMayRepeat(t *testing.T) {
 	call := &pb.Timer{Call: &pb.Call{MadeMs: 2001}}
