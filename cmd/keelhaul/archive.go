@@ -174,7 +174,8 @@ func archiveStatusCommand(term *terminal) *cobra.Command {
 		Long:  "Status reads the archive itself, and needs no cluster. Ages are by this machine's clock.",
 		Args:  cobra.ExactArgs(1),
 	}
-	cmd.Flags().BoolVar(&check, "check", false, "fail if the newest cut is over a minute late, or pruning is overdue")
+	cmd.Flags().BoolVar(&check, "check", false,
+		"fail if the newest cut is over a minute late or lacks a base, or pruning is overdue")
 	return onArchive(cmd, func(ctx context.Context, a *archive.Archive, _ []string) error {
 		s, err := a.Status(ctx)
 		if err != nil {
@@ -191,7 +192,11 @@ func archiveStatusCommand(term *terminal) *cobra.Command {
 		case time.Since(s.OldestData) > s.ErasedWithin():
 			return errors.New("the archive has data that may have been erased long ago; run `keelhaul archive prune`")
 		}
-		return nil
+		cut, err := a.Record(ctx, s.NewestCut.Record)
+		if err != nil {
+			return err
+		}
+		return a.FindBases(ctx, cut)
 	})
 }
 

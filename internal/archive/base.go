@@ -3,7 +3,11 @@ package archive
 import (
 	"context"
 	"fmt"
+	"path"
+	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
@@ -97,6 +101,37 @@ func (w *BaseWriter) Finish(ctx context.Context) (_ Base, err error) {
 func (a *Archive) Contents(ctx context.Context, b Base) (c Contents, err error) {
 	err = a.getDocument(ctx, b.Object, &c)
 	return c, err
+}
+
+// FindBases fails unless the settings and every part of the bases that a record's cut needs are there.
+// It reads none of the parts, and no log.
+func (a *Archive) FindBases(ctx context.Context, r *Record) error {
+	const atOnce = 32
+	if err := r.CheckWhole(); err != nil {
+		return err
+	} else if _, err := a.Origin(ctx, r); err != nil {
+		return err
+	}
+	finding, ctx := errgroup.WithContext(ctx)
+	finding.SetLimit(atOnce)
+	for _, g := range r.Generations {
+		finding.Go(func() error { return a.findBase(ctx, g.Source.Base) })
+	}
+	return finding.Wait()
+}
+
+func (a *Archive) findBase(ctx context.Context, b Base) error {
+	contents, err := a.Contents(ctx, b)
+	if err != nil {
+		return err
+	}
+	names, err := a.list(ctx, path.Dir(b.Name)+"/")
+	for _, part := range contents.Parts {
+		if _, found := slices.BinarySearch(names, path.Base(part.Name)); err == nil && !found {
+			return Damaged("%s is missing", part.Name)
+		}
+	}
+	return err
 }
 
 // Rows visits those of a base's part.

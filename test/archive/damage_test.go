@@ -62,6 +62,29 @@ func TestNoDamagedMissingOrForeignObjectIsApplied(t *testing.T) {
 	})
 }
 
+func TestAMissingBaseIsFoundWithoutARestore(t *testing.T) {
+	tell(t, nil, func(s *story) {
+		s.charge(3 * time.Second)
+		s.start()
+		cut := s.cut()
+		s.Must(s.archive.FindBases(s.t.Context(), cut))
+		removed := 0
+		for name := range s.bucket.Files() {
+			if strings.HasPrefix(name, "bases/") || name == cut.Origin.Name {
+				b := s.bucket.Clone()
+				s.Must(b.Delete(s.t.Context(), name))
+				if err := archive.In(b).FindBases(s.t.Context(), cut); err == nil || !strings.Contains(err.Error(), name) {
+					s.t.Errorf("without %s it ended with %v", name, err)
+				}
+				removed++
+			}
+		}
+		if removed != 7 {
+			s.t.Errorf("%d files were removed in turn", removed)
+		}
+	})
+}
+
 // Each of these has sound checksums, as if it were from another archive of the same cluster, or written by a faulty
 // node.
 func TestRecordsThatDoNotFitTogetherAreRefused(t *testing.T) {
