@@ -48,7 +48,8 @@ func TestAnArchiveAndItsStandbyGoOnThroughAnUpgrade(t *testing.T) {
 	}
 	a := archive.In(objects.Folder(place))
 	last := must.Get(a.Record(t.Context(), east.awaitCut(place).Record))
-	if before := must.Get(a.Record(t.Context(), early.Record)); sameGenerations(before, last) != 5 {
+	before := must.Get(a.Record(t.Context(), early.Record))
+	if sameGenerations(before, last) != len(before.Generations) {
 		t.Errorf("%+v became %+v", before.Generations, last.Generations)
 	}
 	east.keelhaul("archive extract "+place+" "+t.TempDir()+" --at "+archive.Stamp(early.Until), 0, "Wrote backup")
