@@ -21,7 +21,7 @@ The lease lasts three minutes from before the write. The standby opens 190 s aft
 
 Nodes ask for the lease, and are not told it. A message can lie in a socket through a pause, but a question counts from before it was asked. A lease is also void after a lapse of the majority lease, so that `--primary-is-down` is safe for a region that is only frozen.
 
-A primary that reads the seal confirms it once every member has said that it leads nothing. With a member down it cannot, and the standby waits.
+A primary that reads the seal confirms it once every member has said that it leads nothing. With a member down it cannot, and the standby waits. Nor can one that has started since the seal, which may be a copy.
 Bare `promote` has always been a dry run, so the waiting kind has a flag, `--await-primary`. It needs cluster version 14 on both sides.
 
 ## What it costs

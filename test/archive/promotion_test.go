@@ -208,6 +208,7 @@ func TestTheOperatorsWordEndsTheWaitForTheLease(t *testing.T) {
 		w := s.standby(1, 0, nil)
 		s.killPrimary()
 		w.want(http.StatusOK, "", http.MethodPost, promotePath, "", awaitPrimary)
+		s.startPrimary() // and cannot confirm the seal, since it might be a copy
 		time.Sleep(30 * time.Second)
 		w.wantClosed("is a standby")
 		if troubles := w.status().Troubles; !strings.Contains(fmt.Sprint(troubles), "--primary-is-down") {

@@ -132,6 +132,7 @@ func TestACopyForATestNeitherStopsNorOvertakesItsOriginal(t *testing.T) {
 		"as a rule":        {cutEvery: time.Second},
 		"with rare cuts":   {cutEvery: 40 * time.Second},
 		"amid an outage":   {cutEvery: time.Second, outage: true},
+		"at a restart":     {cutEvery: time.Second, restarted: true},
 		"after a recovery": {cutEvery: time.Second, outage: true, recovered: true},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -76,7 +76,7 @@ func (r *recorder) run(ctx context.Context) {
 				pause = min(pause, time.Second)
 			}
 			next = time.After(pause - time.Since(began))
-		} else if settings.Successor != "" && r.confirmSeal(ctx, settings) != nil {
+		} else if settings.Successor != "" && r.writer.is(t.History) && r.confirmSeal(ctx, settings) != nil {
 			next = time.After(lookAgain)
 		}
 		r.await(ctx, t, changed, next)
@@ -164,6 +164,7 @@ func (r *recorder) draft(table *placement.Table, standings []standing, epoch uin
 }
 
 // confirmSeal notes that the cluster has stopped, if every member says so. The successor must otherwise outlast the lease.
+// It is only for a [writer]: a cluster that has started since the seal may be a copy, whose original still runs.
 func (r *recorder) confirmSeal(ctx context.Context, settings api.Archiving) error {
 	asks := map[ident.Node]request{}
 	for _, m := range r.Table().Members {
