@@ -145,13 +145,13 @@ func (p *Pool) runShared(ctx context.Context, t *trip) (next *split, err error) 
 	}
 	err = s.run(ctx, t)
 	p.leave(s, invoke.Is(err, invoke.Overran))
-	switch {
-	case !s.spoiled(err):
-		return nil, err
-	case t.call.Crashed:
-		return &s.known, err
+	if s.spoiled(err) {
+		if t.call.Crashed {
+			return &s.known, err
+		}
+		return &s.split, err
 	}
-	return &s.split, err
+	return nil, err
 }
 
 // runInGroup is runShared for a call whose last worker has ended, or seized up.
