@@ -191,6 +191,9 @@ func writeArchivedTurns(w io.Writer, a *api.ArchivedTurns) {
 	case a == nil:
 	case a.Unread != "":
 		fmt.Fprintf(w, "The archive in %s CANNOT BE READ, and may have LATER turns than those kept: %s.\n", a.Place, a.Unread)
+	case a.Successor != "":
+		fmt.Fprintf(w, "The archive in %s shows that cluster %s has been PROMOTED in place of this one. Use that one.\n"+
+			"This one stops again once it is recovered; see `keelhaul archive stop --help`.\n", a.Place, a.Successor)
 	case len(a.Ahead) == 0:
 		fmt.Fprintf(w, "The archive in %s has nothing that this plan gives up.\n", a.Place)
 	default:

@@ -121,17 +121,39 @@ func TestOldDisksStopAtTheirArchive(t *testing.T) {
 	}
 }
 
-// The copies are on a network of their own, but reach the bucket.
+// startCopy starts copies of the disks on a network of their own, which reaches a bucket.
+func (s *story) startCopy(bucket *membucket.Bucket) *story {
+	own := *s.Cluster
+	own.Nodes = nil
+	staging := &story{Cluster: &own, t: s.t, ids: "test-"}
+	var join, originals, copies []string
+	for _, original := range s.primaries() {
+		n := s.Add()
+		n.Config.Name, n.FS = original.Config.Name, original.CopyDisk()
+		n.Config.OpenStore = func(string) (objects.Store, error) { return bucket.Remote(nil), nil }
+		staging.Nodes, join = append(staging.Nodes, n), append(join, n.Config.Listen)
+		originals, copies = append(originals, ipOf(original)), append(copies, ipOf(n))
+	}
+	s.Net.Cut(originals, copies)
+	for _, n := range staging.Nodes {
+		n.Config.Join = join
+		n.Start()
+	}
+	return staging
+}
+
 func TestACopyForATestNeitherStopsNorOvertakesItsOriginal(t *testing.T) {
 	for name, c := range map[string]struct {
 		cutEvery  time.Duration
 		outage    bool // of the bucket, from before the copy until the copy runs
 		recovered bool // as old folders, in that outage
 		restarted bool // the original is stopped for the copy, and starts a moment after it
+		again     bool // the copy is restarted before the next cut
 	}{
 		"as a rule":        {cutEvery: time.Second},
 		"with rare cuts":   {cutEvery: 40 * time.Second},
 		"amid an outage":   {cutEvery: time.Second, outage: true},
+		"started twice":    {cutEvery: 40 * time.Second, again: true},
 		"at a restart":     {cutEvery: time.Second, restarted: true},
 		"after a recovery": {cutEvery: time.Second, outage: true, recovered: true},
 	} {
@@ -145,21 +167,11 @@ func TestACopyForATestNeitherStopsNorOvertakesItsOriginal(t *testing.T) {
 					s.killPrimary()
 				}
 
-				own := *s.Cluster
-				own.Nodes = nil
-				staging := &story{Cluster: &own, t: s.t, ids: "test-"}
-				var join, originals, copies []string
-				for _, original := range s.primaries() {
-					n := s.Add()
-					n.Config.Name, n.FS = original.Config.Name, original.CopyDisk()
-					n.Config.OpenStore = func(string) (objects.Store, error) { return s.bucket.Remote(nil), nil }
-					staging.Nodes, join = append(staging.Nodes, n), append(join, n.Config.Listen)
-					originals, copies = append(originals, ipOf(original)), append(copies, ipOf(n))
-				}
-				s.Net.Cut(originals, copies)
-				for _, n := range staging.Nodes {
-					n.Config.Join = join
-					n.Start()
+				staging := s.startCopy(s.bucket)
+				if c.again {
+					time.Sleep(10 * time.Second)
+					staging.killPrimary()
+					staging.startPrimary()
 				}
 				if c.restarted {
 					time.Sleep(time.Second)
@@ -178,6 +190,88 @@ func TestACopyForATestNeitherStopsNorOvertakesItsOriginal(t *testing.T) {
 				staging.want(http.StatusOK, "", http.MethodPost, "/v1/archive/stop", "", `{"revive": true}`)
 				staging.wantReady()
 				staging.charge(time.Second)
+			})
+		})
+	}
+}
+
+func TestAClusterThatRanOnOutlivesACopyThatTookItsArchive(t *testing.T) {
+	for name, frozen := range map[string]bool{"it ran on": false, "it was frozen meanwhile": true} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, nil, func(s *story) {
+				s.start()
+				s.cut()
+				s.bucket.Set(membucket.Weather{Silent: true})
+				time.Sleep(2 * time.Second)
+				theirs := new(membucket.Bucket)
+				theirs.Show(s.bucket)
+				staging := s.startCopy(theirs)
+				s.charge(15 * time.Second)
+				staging.charge(10 * time.Second)
+				staging.killPrimary()
+				time.Sleep(time.Second)
+				last := must.Get(s.archive.Newest(s.t.Context()))
+				if frozen {
+					for _, n := range s.primaries() {
+						s.Net.Freeze(ipOf(n))
+					}
+					time.Sleep(10 * time.Second)
+					for _, n := range s.primaries() {
+						s.Net.Thaw(ipOf(n))
+					}
+				}
+				if s.bucket.Set(membucket.Weather{}); frozen {
+					time.Sleep(30 * time.Second)
+					s.wantClosed("its archive has turns")
+					return
+				}
+				s.charge(40 * time.Second)
+				s.want(http.StatusOK, "has taken over its archive", http.MethodGet, "/v1/cluster/vitals", "", "")
+				s.wantSameLogs(last)
+			})
+		})
+	}
+}
+
+func TestDisksThatMissedTheStandbyStopAtItsSeal(t *testing.T) {
+	for name, recovered := range map[string]bool{"old copies": false, "one that is recovered": true} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, nil, func(s *story) {
+				s.start()
+				s.cut()
+				copies := s.copyDisks()
+				w := s.standby(1, 0, nil)
+				s.killPrimary()
+				w.promote(isDown)
+				s.bucket.Set(membucket.Weather{Silent: recovered})
+				if s.putBack(copies); recovered {
+					s.leaveOneDisk()
+					s.bucket.Set(membucket.Weather{})
+					s.want(http.StatusOK, `"successor"`, http.MethodPost, recoverPath, "", "{}")
+					s.recover(api.Recover{DropArchivedTurns: true})
+				}
+				s.wantClosed("promoted in place of this one")
+			})
+		})
+	}
+}
+
+func TestAPrimaryThatCutsRarelyIsNotTakenForDown(t *testing.T) {
+	for _, every := range []time.Duration{30 * time.Second, 10 * time.Minute} {
+		t.Run(every.String(), func(t *testing.T) {
+			tell(t, nil, func(s *story) {
+				s.start()
+				w := s.standby(1, 0, nil)
+				s.start(fmt.Sprintf(`"cut_every_ms": %d`, every.Milliseconds()))
+				s.charge(15 * time.Second)
+				status, answer := http.StatusServiceUnavailable, ""
+				for end := time.Now().Add(3 * time.Minute); status == http.StatusServiceUnavailable && time.Now().Before(end); {
+					status, answer = w.ask(http.MethodPost, promotePath, "", awaitPrimary)
+				}
+				if status != http.StatusConflict || !strings.Contains(answer, "still writes") {
+					s.t.Fatalf("the promotion has got %d: %s", status, answer)
+				}
+				s.charge(time.Second)
 			})
 		})
 	}

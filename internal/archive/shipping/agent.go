@@ -333,7 +333,7 @@ func (a *Agent) serve(from ident.Node, ask request) (answer, error) {
 		a.sentry.heardAt.Store(new(time.Now()))
 		a.renewer.heard(from)
 		if n.Written {
-			a.writer.Store(&ask.History)
+			a.writer.Store(&writing{ask.History, a.cfg.LeaseSpell(), settings.Followed})
 		}
 		a.keeper.hear(settings, n.Shipped)
 		if n.HasCut {

@@ -17,6 +17,12 @@ var errGone = errors.New("the place lacks this cluster's archive, so nothing sho
 // laterHistory shows a cluster that has just started to be an old copy. One that runs may be a copy's original.
 type laterHistory struct{ error }
 
+// handedOver is the seal of this cluster's archive, whether or not its table has heard of a standby.
+type handedOver struct {
+	error
+	successor string
+}
+
 // newest is [lastOf] the table's archive.
 func (p *place) newest(ctx context.Context, t *placement.Table) (*archive.Archive, *archive.Record, error) {
 	a := p.at(t.Archive)
@@ -42,7 +48,11 @@ func lastOf(ctx context.Context, a *archive.Archive, t *placement.Table) (*archi
 	case err != nil:
 		return nil, err
 	case last.Seal != nil:
-		return nil, fmt.Errorf("the archive has been handed over to cluster %v", last.Seal.Successor)
+		err := fmt.Errorf("the archive has been handed over to cluster %v", last.Seal.Successor)
+		if last.Cluster == t.Cluster {
+			return nil, handedOver{err, last.Seal.Successor.String()}
+		}
+		return nil, err
 	case last.Cluster != t.Cluster:
 		return nil, fmt.Errorf("the place has the archive of cluster %v, and this is %v; %s",
 			last.Cluster, t.Cluster, advice)

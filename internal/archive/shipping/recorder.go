@@ -56,6 +56,7 @@ type recorder struct {
 	patience  time.Duration
 	newcomer  newcomer
 	needsMs   map[ident.Node]int64 // for their next shipments
+	overtaken bool                 // by a copy of the cluster, while this one ran
 	unwritten int                  // drafts in a row whose shipments are litter
 }
 
@@ -76,7 +77,7 @@ func (r *recorder) run(ctx context.Context) {
 				pause = min(pause, time.Second)
 			}
 			next = time.After(pause - time.Since(began))
-		} else if settings.Successor != "" && r.writer.is(t.History) && r.confirmSeal(ctx, settings) != nil {
+		} else if settings.Successor != "" && r.writer.isFollowed(t.History) && r.confirmSeal(ctx, settings) != nil {
 			next = time.After(lookAgain)
 		}
 		r.await(ctx, t, changed, next)
@@ -109,15 +110,27 @@ func (r *recorder) round(ctx context.Context, settings api.Archiving) (trouble s
 	a, err := r.resume(ctx, settings)
 	if _, later := errors.AsType[laterHistory](err); later && isNew {
 		err = diverged{err}
+	} else if sealed, found := errors.AsType[handedOver](err); found && !settings.Followed {
+		// The table is older than the standby, so no sentry looks.
+		settings.Followed, settings.Successor = true, sealed.successor
+		_ = r.Configure(ctx, settings) // or a later round will
 	} else if err != nil {
 		r.newcomer.failed(began)
-	} else if isNew && r.last.Number > 0 && !r.isOriginal(table) {
-		err = cmp.Or(r.probe(ctx, table), r.newcomer.look(r.last, table.History, r.Now()))
+	} else if isNew && r.last.Number > 0 {
+		err = cmp.Or(r.probe(ctx, table), r.newcomer.look(r.last, table, r.atHome(table), r.Now()))
+	} else if r.overtaken && r.last.Number > 0 {
+		err = r.probe(ctx, table)
 	}
 	if err == nil {
 		err = r.record(ctx, a, table, settings)
 	}
-	if _, found := errors.AsType[diverged](err); found {
+	// With a standby it must stop all the same, since that now follows the copy.
+	if _, found := errors.AsType[diverged](err); found && !settings.Followed &&
+		r.writer.ranOn(table.History, r.LeaseSpell()) {
+		r.overtaken, r.unwritten = true, 0
+		err = fmt.Errorf("a copy of this cluster has taken over its archive (%w); stop the copy, and start an archive "+
+			"in a new place before these nodes restart", err)
+	} else if found {
 		err = r.stopCluster(ctx, table, err)
 	}
 	if err != nil {
@@ -263,8 +276,8 @@ func (r *recorder) record(ctx context.Context, a *archive.Archive, table *placem
 	}
 	r.lease.renew(began, 0)
 	r.last, r.lastAt, r.origin = &d.Record, time.Now(), origin
-	r.writer.Store(&table.History)
-	r.newcomer, r.unwritten = newcomer{}, 0
+	r.writer.Store(&writing{table.History, r.LeaseSpell(), settings.Followed})
+	r.newcomer, r.overtaken, r.unwritten = newcomer{}, false, 0
 	r.announce(r.lead.Context())
 	return nil
 }
@@ -336,7 +349,7 @@ func (r *recorder) announce(ctx context.Context) {
 	asks := r.toAll(request{History: t.History, Mark: r.mark})
 	for node, ask := range asks {
 		ask.News = &news{Shipped: map[ident.Shard]uint64{}, HasCut: hasCut, CutAgeMs: age.Milliseconds()}
-		ask.News.Written = r.writer.is(t.History)
+		ask.News.Written = r.writer.ranOn(t.History, r.LeaseSpell())
 		asks[node] = ask
 	}
 	for _, g := range r.last.Generations {

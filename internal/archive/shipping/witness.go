@@ -33,16 +33,37 @@ const (
 	// yieldFor is how long a cluster that has just started leaves the next record to another, once that is due.
 	// After leastOutage without the archive it is yieldAfterOutage, since the other may still wait for a request.
 	yieldFor, leastOutage, yieldAfterOutage = 5 * time.Second, 5 * time.Second, storeTimeout + 5*time.Second
+	// yieldAtHome is the same for disks that have restarted on their machines. It lets a cluster that runs go first,
+	// and one on other machines last.
+	yieldAtHome = 2 * time.Second
 	// rivalRecords is how many records show that their writer lives. Fewer may be the last of one that has died.
 	rivalRecords = 3
 )
 
 // writer is the history whose recorder this node has seen write a record since it started, if there is one.
-type writer struct{ atomic.Pointer[ident.History] }
+type writer struct{ atomic.Pointer[writing] }
+
+type writing struct {
+	history  ident.History
+	spell    uint64 // of the node's majority lease
+	followed bool   // by a standby
+}
 
 func (w *writer) is(h ident.History) bool {
 	seen := w.Load()
-	return seen != nil && *seen == h
+	return seen != nil && seen.history == h
+}
+
+// isFollowed reports whether it has also written for a standby.
+func (w *writer) isFollowed(h ident.History) bool {
+	seen := w.Load()
+	return seen != nil && seen.history == h && seen.followed
+}
+
+// ranOn reports whether the node has also been in its majority ever since, and so has not been put back or replaced.
+func (w *writer) ranOn(h ident.History, spell uint64) bool {
+	seen := w.Load()
+	return seen != nil && seen.history == h && seen.spell == spell
 }
 
 // newcomer decides when a cluster that has just started, or been recovered, may add to its archive. It may be a copy
@@ -62,7 +83,7 @@ var errYielding = errors.New("the cluster has just started or been recovered, an
 	"copy of it writes there")
 
 // look is shown the newest record. It returns nil once no other copy of the cluster can be expected to follow that.
-func (n *newcomer) look(last *archive.Record, history ident.History, now time.Time) error {
+func (n *newcomer) look(last *archive.Record, t *placement.Table, atHome bool, now time.Time) error {
 	if !n.failingSince.IsZero() && time.Since(n.failingSince) > leastOutage {
 		n.seen, n.outage = nil, true
 	}
@@ -79,8 +100,11 @@ func (n *newcomer) look(last *archive.Record, history ident.History, now time.Ti
 		yield = yieldAfterOutage
 	}
 	waited, due := time.Since(n.seenAt), last.Schedule.CutEvery()+yieldFor
+	if atHome {
+		yield, due = 0, min(last.Schedule.CutEvery(), t.Archive.CutEvery())+yieldAtHome
+	}
 	switch {
-	case n.overtaken >= rivalRecords && last.History != history:
+	case n.overtaken >= rivalRecords && last.History != t.History:
 		return divergedf("history %v, which a recovery has given up, still adds to it", last.History)
 	case waited < yield, waited < due && now.Before(last.Cut.Until.Add(due)):
 		return errYielding
@@ -88,9 +112,9 @@ func (n *newcomer) look(last *archive.Record, history ident.History, now time.Ti
 	return nil
 }
 
-// isOriginal reports whether the node's machine has proved its disk current, as it cannot for a copy from another.
-// Such a cluster yields to none, unless it has been recovered since the newest record.
-func (r *recorder) isOriginal(t *placement.Table) bool {
+// atHome reports whether the node's disk last ran on this machine, and in the newest record's history.
+// That is no proof of an original, since a copy that has been restarted can say as much.
+func (r *recorder) atHome(t *placement.Table) bool {
 	return r.Disk.Origin().Verdict == disk.PageAgrees && r.last.History == t.History
 }
 
@@ -107,6 +131,9 @@ func (a *Agent) Testify(ctx context.Context, t *placement.Table, plan api.Recove
 	if err != nil {
 		found.Unread = err.Error()
 		return found
+	}
+	if last.Seal != nil {
+		found.Successor = last.Seal.Successor.String()
 	}
 	if last.Cut.Record != 0 {
 		found.CutMs = last.Cut.Until.UnixMilli()

@@ -133,6 +133,8 @@ type ArchivedTurns struct {
 	CutMs int64         `json:"cut_ms,omitempty"` // the time that names its newest cut, if it has one
 	// History is set if the archive has gone on in one that the survivors do not know.
 	History ident.History `json:"history,omitempty,string"`
+	// Successor is the cluster that has been promoted in place of this one, if one has.
+	Successor string `json:"successor,omitempty"`
 }
 
 // LostEffect is an erasure or a call that an archive has from after a cut, and that a restore of the cut forgets.
