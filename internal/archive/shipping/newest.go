@@ -17,7 +17,7 @@ var errGone = errors.New("the place lacks this cluster's archive, so nothing sho
 // laterHistory shows a cluster that has just started to be an old copy. One that runs may be a copy's original.
 type laterHistory struct{ error }
 
-// handedOver is the seal of this cluster's archive, whether or not its table has heard of a standby.
+// handedOver is the seal of a standby that this cluster has agreed to, whether or not its table remembers that.
 type handedOver struct {
 	error
 	successor string
@@ -49,7 +49,7 @@ func lastOf(ctx context.Context, a *archive.Archive, t *placement.Table) (*archi
 		return nil, err
 	case last.Seal != nil:
 		err := fmt.Errorf("the archive has been handed over to cluster %v", last.Seal.Successor)
-		if last.Cluster == t.Cluster {
+		if last.Cluster == t.Cluster && last.Followed {
 			return nil, handedOver{err, last.Seal.Successor.String()}
 		}
 		return nil, err
