@@ -15,7 +15,7 @@ from uuid import UUID
 import pydantic
 from pydantic import AfterValidator, BaseModel, ConfigDict, Field, PlainSerializer, RootModel, ValidationError
 from pydantic.alias_generators import to_camel
-from pydantic_core import from_json
+from pydantic_core import from_json, to_json
 from typing_extensions import TypedDict
 
 from keelhaul import actors as kh
@@ -118,6 +118,13 @@ class Lenient(enum.Enum):
         return cls.OTHER
 
 
+class Flag(BaseModel, frozen=True):
+    kind: Lenient
+
+
+SortedFees = Annotated[set[int], PlainSerializer(lambda fees: sorted(fees), return_type=list[int])]
+
+
 class Saves(TestCase):
     def test_no_equality_passes_for_proof(self) -> None:
         misspelt = Queued()
@@ -164,6 +171,11 @@ class Loads(TestCase):
             (Decimal, '"007"', "otherwise by Decimal"),
             (Box[UUID], '{"item":"0000000000000000000000000000000A"}', "otherwise by UUID"),
             (list[Lenient], '["other","new"]', "otherwise by Lenient"),
+            (set[Lenient], '["new"]', "otherwise by Lenient"),
+            (set[Flag], '[{"kind":"new"}]', "otherwise by Lenient"),
+            (dict[Lenient, int], '{"new":7,"other":9}', "key would be saved otherwise by Lenient"),
+            (dict[Lenient, Decimal], '{"other":"007"}', "otherwise by Decimal"),
+            (pydantic.create_model("Half", n=(Decimal, ".50")), '{"n":".25"}', "otherwise by Decimal"),
             (Tagged, '{"cents":"5"}', "otherwise by int"),
             (list[Tagged], '[{"cents":5,"points":3}]', "not declared"),
             (Annotated[Entity, PlainSerializer(dict, return_type=dict)], '{"id":1,"cents":2}', "not declared"),
@@ -179,6 +191,9 @@ class Loads(TestCase):
             (Annotated[Decimal, PlainSerializer(lambda d: f"{d:f}", return_type=str)], '"0.0000001"', '"0.0000001"'),
             (Annotated[list[int], AfterValidator(lambda all: sorted(set(all)))], "[5,5,1]", "[1,5]"),
             (Annotated[set[int], AfterValidator(lambda all: all - {5})], "[5,1]", "[1]"),
+            (set[Annotated[Decimal, cents]], '["1.5"]', '["1.50"]'),
+            (set[Annotated[str, AfterValidator(str.lower)]], '["A"]', '["a"]'),
+            (set[datetime], '["2030-01-02T03:04:05.12+00:00"]', '["2030-01-02T03:04:05.120000Z"]'),
             (Renaming, '{"owed":3,"tag":"v1"}', '{"cents":3,"tag":"v1"}'),
             (datetime, '"2030-01-02T03:04:05.12+00:00"', '"2030-01-02T03:04:05.120000Z"'),
             (list[float], "[1e+21,5.0]", "[1e21,5.0]"),
@@ -189,9 +204,47 @@ class Loads(TestCase):
                 codec: Codec[Any] = Codec(declared, "it")
                 self.assertEqual(from_json(codec.dump(codec.load(text.encode()))[0]), from_json(saved))
 
+    def test_a_default_may_be_spelt_as_its_author_likes(self) -> None:
+        cases: list[tuple[Any, Any]] = [
+            (pydantic.HttpUrl, "https://example.com"),
+            (UUID | None, "0000000A-0000-0000-0000-00000000000F"),
+            (Decimal, ".50"),
+            (timedelta, "PT90M"),
+            (list[Decimal], [".50"]),
+            (set[Decimal], [".50"]),
+            (dict[str, Decimal], {"a": ".50"}),
+        ]
+        for declared, default in cases:
+            added: Any = pydantic.create_model("Added", field=(declared, Field(default, alias="f")))
+            for whole, value in ((added, {"f": default}), (dict[str, list[added | None]], {"a": [{"f": default}]})):
+                with self.subTest(repr(value)):
+                    codec: Codec[Any] = Codec(whole, "it")
+                    self.assertEqual(codec.load(to_json(value)), codec.copy(to_json(value)))
+
     def test_a_client_may_spell_a_value_as_it_likes(self) -> None:
         self.assertEqual(Codec(set[int], "it").receive(b"[5,5]"), {5})
         self.assertEqual(Codec(Decimal, "it").receive(b'"007"'), 7)
+
+
+class Schemas(TestCase):
+    def test_a_serializer_hides_no_decimal_from_an_import(self) -> None:
+        class Fee(BaseModel):
+            amount: Decimal = Decimal(0)
+            rebate: Annotated[Decimal, AfterValidator(abs)] | None
+            parts: list[Decimal]
+
+            @pydantic.field_serializer("amount", "rebate", when_used="unless-none")
+            def two_places(self, amount: Decimal) -> str:
+                return f"{amount:.2f}"
+
+            @pydantic.field_serializer("parts")
+            def each(self, parts: list[Decimal]) -> list[str]:
+                return [f"{part:.2f}" for part in parts]
+
+        fields = Codec(Fee, "it").schema["properties"]
+        (rebate,) = (case for case in fields["rebate"]["anyOf"] if case != {"type": "null"})
+        for part in (fields["amount"], rebate, fields["parts"]["items"]):
+            self.assertEqual(part.get("format"), "decimal")
 
 
 class Releases(TestCase):
@@ -207,6 +260,8 @@ class Releases(TestCase):
         cases: list[tuple[list[Any], str]] = [
             ([unique, listed], "read as a set, and this release would read it as a list"),
             ([listed, unique], "read as a list, and this release would read it as a set"),
+            ([listed, model(fees=(SortedFees, set()))], "read as a list, and this release would read it as a set"),
+            ([unique, model(fees=(SortedFees, set()))], ""),
             ([bare, model(n=(int, 0), m=(int, 0)), model(n=(int, 0), m=(int, 5))], "the default 0.*the default 5"),
             ([bare, holding(model(a=(int, 1))), holding(model(a=(int, 2)))], '"inner.a" has been read'),
             ([bare, holding(model(a=(list[int], [1]))), holding(model(a=(list[int], [1, 2])))], "of 1 items"),

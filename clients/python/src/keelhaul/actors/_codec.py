@@ -21,7 +21,7 @@ from ._compare import Comparison
 from ._errors import DeclarationError
 from ._hidden import hidden_fields
 from ._layout import Layout, schemas_in
-from ._losses import changes, check_numbers, has, has_any_json, loss
+from ._losses import changes, check_numbers, has, has_any_json, is_default, loss
 from ._order import sort_defaults, sorter
 
 T = TypeVar("T")
@@ -72,8 +72,10 @@ class Codec(Generic[T]):
         value = self.receive(text)
         written = self._serialize(value, by_alias=True, warnings=False)
         if written != text:
-            for change in changes(self._layout, value, from_json(text), from_json(written)):
-                raise change
+            given = from_json(text)
+            for change in changes(self._layout, value, given, from_json(written)):
+                if not is_default(self.schema, given, change.errors()[0]["loc"]):
+                    raise change
         return value
 
     def copy(self, text: bytes) -> T:
@@ -135,6 +137,8 @@ class _WithDefaults(GenerateJsonSchema):
         generated = super().generate_inner(schema)
         if generated.get("writeOnly"):
             raise PydanticUserError("it has a secret, which would be saved as asterisks: use a str", code=None)
+        if "serialization" in schema:
+            _mark_as_read(schema, generated)
         return generated
 
     def decimal_schema(self, schema: core_schema.DecimalSchema) -> Any:
@@ -143,6 +147,26 @@ class _WithDefaults(GenerateJsonSchema):
     def get_default_value(self, schema: core_schema.WithDefaultSchema) -> Any:
         factory: Any = schema.get("default_factory")
         return factory() if isinstance(factory, type) else schema.get("default", NoDefault)
+
+
+def _mark_as_read(core: Any, written: Any) -> None:
+    """A serializer's schema takes the place of its type's. But what it writes is still read as a decimal, or as a set."""
+    if not isinstance(core, dict) or not isinstance(written, dict):
+        return
+    kinds = core["type"], written.get("type")
+    if core["type"] in ("default", "nullable", "function-before", "function-after", "function-wrap"):
+        _mark_as_read(core["schema"], written)
+    elif "anyOf" in written:
+        for case in written["anyOf"]:
+            _mark_as_read(core, case)
+    elif kinds == ("decimal", "string"):
+        written["format"] = "decimal"
+    elif kinds == ("dict", "object"):
+        _mark_as_read(core.get("values_schema"), written.get("additionalProperties"))
+    elif kinds in (("list", "array"), ("set", "array"), ("frozenset", "array")):
+        if core["type"] != "list":
+            written["uniqueItems"] = True
+        _mark_as_read(core.get("items_schema"), written.get("items"))
 
 
 def _problems(root: Any) -> Iterator[str]:

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Iterator
+from enum import Enum
 from typing import Any
 
 from pydantic import RootModel
@@ -32,7 +33,9 @@ class Layout:
         elif isinstance(json, list) and isinstance(value, (list, tuple)) and len(value) == len(json):
             yield from ((i, part, i) for i, part in enumerate(value))
         elif isinstance(json, dict) and isinstance(value, dict):
-            yield from ((key, part, key) for key, part in value.items() if key in json)
+            for key, part in value.items():
+                if (name := key.value if isinstance(key, Enum) else key) in json:
+                    yield key, part, name
         elif isinstance(json, dict):
             names = self._names.get(type(value), {})
             yield from ((name, getattr(value, name), key) for name, key in names.items() if key in json)

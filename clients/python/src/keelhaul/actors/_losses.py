@@ -11,6 +11,7 @@ import re
 from collections.abc import Iterator
 from datetime import datetime, time
 from decimal import Decimal
+from enum import Enum
 from functools import cache
 from typing import Any
 
@@ -35,7 +36,12 @@ def changes(layout: Layout, value: Any, given: Any, written: Any, path: Path = (
     if isinstance(value, (set, frozenset)):
         if isinstance(given, list) and value and len(value) < len(given) and _has_repeats(value, given):
             yield loss(path, "it was saved with repeats, which a set would drop: keep it a list")
+        if isinstance(given, list) and isinstance(written, list):
+            yield from _changed_members(layout, value, given, written, path)
     elif isinstance(given, (list, dict)) or isinstance(value, RootModel):
+        if isinstance(value, dict) and isinstance(given, dict) and isinstance(first := next(iter(value), None), Enum):
+            if any(not has(written, (key,)) and _respells(type(first), key) for key in given):
+                yield loss(path, f"a key would be saved otherwise by {type(first).__name__}: keep its type, or migrate")
         for _, part, key in layout.parts(value, given):
             if key is None:
                 yield from changes(layout, part, given, written, path)
@@ -43,6 +49,44 @@ def changes(layout: Layout, value: Any, given: Any, written: Any, path: Path = (
                 yield from changes(layout, part, given[key], written[key], (*path, key))
     elif not isinstance(value, (datetime, time)) and _respells(type(value), given):  # a time is its instant and offset
         yield loss(path, f"it would be saved otherwise by {type(value).__name__}: keep its type, or migrate")
+
+
+def _changed_members(
+    layout: Layout, members: set[Any] | frozenset[Any], given: list[Any], written: list[Any], path: Path
+) -> Iterator[ValidationError]:
+    """A member has no place in its set, so each that would not be saved as it was is read again, by itself."""
+    kind, kept = _kind_of(members), set(map(to_json, written))
+    for i, stored in enumerate(given):
+        if (text := to_json(stored)) in kept:
+            continue
+        try:
+            member = _bare(kind).validate_json(text, by_alias=True, by_name=False)
+            saved = _bare(kind).dump_python(member, mode="json", by_alias=True, warnings=False)
+        except (PydanticUserError, ValidationError):
+            continue  # so it is a validator that has read it
+        yield from changes(layout, member, stored, saved, (*path, i))
+
+
+def _kind_of(members: set[Any] | frozenset[Any]) -> Any:
+    return type(next((member for member in members if member is not None), None))
+
+
+def is_default(schema: dict[str, Any], json: Any, path: Path) -> bool:
+    """Says whether a part of some JSON is what the node fills in. A default may be spelt in any way that its type reads."""
+    defaults: list[Any] = []
+    part = schema
+    for step in path:
+        while "$ref" in part or "anyOf" in part:
+            if "$ref" in part:
+                part = schema["$defs"][part["$ref"].removeprefix("#/$defs/")]
+            else:
+                part = next(case for case in part["anyOf"] if case != {"type": "null"})
+        inner = part.get("properties", {}).get(step) or part.get("items") or part.get("additionalProperties")
+        part, json = inner if isinstance(inner, dict) else {}, json[step]
+        defaults = [default[step] for default in defaults if has(default, (step,))]
+        if "default" in part:
+            defaults.append(part["default"])
+    return json in defaults
 
 
 def has(json: Any, path: Path) -> bool:
@@ -54,7 +98,7 @@ def has(json: Any, path: Path) -> bool:
 
 
 def _has_repeats(members: set[Any] | frozenset[Any], given: list[Any]) -> bool:
-    kind: Any = type(next((member for member in members if member is not None), None))
+    kind: Any = _kind_of(members)
     try:
         return len(_bare(set[kind | None]).validate_json(to_json(given))) < len(given)
     except (PydanticUserError, ValidationError):
