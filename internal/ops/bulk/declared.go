@@ -53,8 +53,16 @@ func isZero(value any) bool {
 
 var uuid = regexp.MustCompile(`^(?i)(urn:uuid:)?\{?([0-9a-f]-?){32}\}?$`)
 
+var isoTime = regexp.MustCompile(`^(\d{4}-\d\d-\d\dT\d\d:\d\d)(:[0-5]\d(?:\.\d+)?)?(Z|[+-]\d\d:\d\d)$`)
+
+// isISOTime is true of a time with its zone as RFC 3339 spells it, and of one that lacks only the seconds.
+func isISOTime(cell string) bool {
+	_, err := time.Parse(time.RFC3339, isoTime.ReplaceAllString(cell, "$1:00$3"))
+	return err == nil && isoTime.MatchString(cell)
+}
+
 // appendDeclared is [cells.appendCell] with the checks that a schema asks for, unless the user has called the column text.
-func (t *table) appendDeclared(out []byte, m *member, cell string) ([]byte, error) {
+func (t *table) appendDeclared(out []byte, object, m *member, cell string) ([]byte, error) {
 	switch {
 	case cell == "" && m.schema.Type == "array" && m.schema.MinItems == nil:
 		return append(out, "[]"...), nil
@@ -65,6 +73,9 @@ func (t *table) appendDeclared(out []byte, m *member, cell string) ([]byte, erro
 	}
 	isText := lookUp(t.As, t.header[m.column]) == "text"
 	if m.schema.Format == "date-time" && !isText {
+		if hasDefaults(object.schema) && isISOTime(cell) { // a worker gets the text, and may ask for so many digits
+			return jsontext.AppendQuote(out, cell)
+		}
 		return t.appendCell(out, m, cell)
 	} else if m.schema.Format == "decimal" && !isText {
 		digits, err := t.appendCell(nil, &member{schema: m.schema, kind: "number"}, cell)

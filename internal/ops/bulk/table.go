@@ -275,7 +275,7 @@ func (t *table) appendObject(out []byte, object *member, row []string) (_ []byte
 		case null:
 			out = append(out, "null"...)
 		case m.column >= 0:
-			if out, err = t.appendDeclared(out, m, row[m.column]); err != nil {
+			if out, err = t.appendDeclared(out, object, m, row[m.column]); err != nil {
 				err = fmt.Errorf("%s: %w", t.header[m.column], err)
 			}
 		case m.members != nil:
