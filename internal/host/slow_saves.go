@@ -2,6 +2,7 @@ package host
 
 import (
 	"hash/maphash"
+	"math/bits"
 	"slices"
 	"sync"
 	"time"
@@ -13,7 +14,11 @@ const (
 	// promptSave is how long a turn may take, from its beginning to its commit, and count as saved when it began.
 	promptSave = 50 * time.Millisecond
 
-	// A shard knows its latest slow turns one by one. Earlier ones share a span with those that were saved about then.
+	// Slow turns are classed by length, which doubles from one class to the next. A span makes every turn that began
+	// in it look late, so many short turns must not push a long one into a span.
+	slowClasses = 6
+
+	// A shard knows a class's latest turns one by one. Earlier ones share a span with those that were saved about then.
 	maxSlowTurns, maxSlowSpans = 128, 512
 	slowSpanWidth              = 100 * time.Millisecond
 )
@@ -23,7 +28,11 @@ const (
 //
 // What it has had to blur errs on the late side, so that a watch skips no turn.
 type slowSaves struct {
-	mu    sync.Mutex
+	mu      sync.Mutex
+	classes [slowClasses]slowClass
+}
+
+type slowClass struct {
 	turns []slowTurn // in the order of their commits
 	spans []slowSpan // likewise, and all before those
 }
@@ -61,6 +70,10 @@ func (s *slowSaves) note(writes []*pendingWrite, since time.Time) {
 func (s *slowSaves) add(turn slowTurn) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.classes[min(bits.Len64(uint64((turn.saved-turn.began)/(2*promptSave))), slowClasses-1)].add(turn)
+}
+
+func (s *slowClass) add(turn slowTurn) {
 	if len(s.turns) == maxSlowTurns {
 		for _, old := range s.turns[:maxSlowTurns/2] {
 			s.blur(old.slowSpan)
@@ -70,7 +83,7 @@ func (s *slowSaves) add(turn slowTurn) {
 	s.turns = append(s.turns, turn)
 }
 
-func (s *slowSaves) blur(span slowSpan) {
+func (s *slowClass) blur(span slowSpan) {
 	if last := len(s.spans) - 1; last >= 0 && s.spans[last].saved/slowSpanWidth == span.saved/slowSpanWidth {
 		s.spans[last] = s.spans[last].with(span)
 		return
@@ -86,16 +99,17 @@ func (s *slowSaves) blur(span slowSpan) {
 func (s *slowSaves) savedAt(a ident.Actor, position ident.Position, began time.Duration) time.Duration {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	actor := hashOfActor(a)
-	for _, turn := range s.turns {
-		if turn.actor == actor && turn.position == position {
-			return turn.saved
+	actor, saved := hashOfActor(a), began
+	for _, class := range s.classes {
+		for _, turn := range class.turns {
+			if turn.actor == actor && turn.position == position {
+				return turn.saved
+			}
 		}
-	}
-	saved := began
-	for _, span := range s.spans {
-		if span.began <= began+time.Millisecond { // the history's times are rounded down
-			saved = max(saved, span.saved)
+		for _, span := range class.spans {
+			if span.began <= began+time.Millisecond { // the history's times are rounded down
+				saved = max(saved, span.saved)
+			}
 		}
 	}
 	return saved

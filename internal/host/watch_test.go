@@ -110,3 +110,25 @@ func TestLookingBackCountsOnlyTurnsThatWereSaved(t *testing.T) {
 		})
 	}
 }
+
+func TestASlowNeighbourMakesNoPromptTurnLookLate(t *testing.T) {
+	inRoomyWorld(t, func(t *testing.T, w *world) {
+		for _, key := range []string{"a", "slow"} {
+			w.Must(w.send(key, note{}).err)
+		}
+		slow := w.begin("slow", "slow", "", note{Hang: 1500 * time.Millisecond})
+		time.Sleep(time.Second / 4)
+		w.Must(w.send("a", note{Line: "prompt"}).err)
+		time.Sleep(time.Second / 4)
+		then := time.Now()
+		w.Must((<-slow).err)
+		for range 200 {
+			w.Must(w.send("other", note{Hang: 60 * time.Millisecond}).err)
+		}
+		for key, want := range map[string]ident.Position{"a": 2, "slow": 1} {
+			if got, err := w.host.Load().PeekAt(t.Context(), ident.Actor{Type: "diary", Key: key}, then); err != nil || got.Position != want {
+				t.Errorf("%s: got %+v, %v; want the position %d", key, got, err, want)
+			}
+		}
+	})
+}

@@ -10,7 +10,7 @@ A watch without a position must yield every turn that is saved after it begins. 
 Otherwise the client has the host look back, now on a warm connection. After three late answers the link itself is slow, and five more questions look 250 ms further back.
 No client can tell how a round trip divides. So a watch starts within 250 ms of its call, either way, or it fails. Only a client that stays over 500 ms from a busy actor always does.
 
-**A shard notes the turns that took over 50 ms** from their beginning to their commit. It has the latest 128 one by one, and earlier ones in spans of 100 ms, which err on the late side. A prompt turn costs one comparison.
+**A shard notes the turns that took over 50 ms** from their beginning to their commit. For each of six classes of length it has the latest 128 one by one, and earlier ones in spans of 100 ms, which err on the late side. A prompt turn costs one comparison.
 
 An earlier host's turn is dated by that host's clock, but no later than the fence. That date only decides whether the client asks again. A look back across a failover is still refused.
 
