@@ -15,6 +15,11 @@ import (
 const (
 	maxCachedFailures = 256
 	cachedFailureLife = time.Minute
+
+	// A busy actor moves on between any two attempts. So once it has done so this often, a "not yet" is
+	// told all the same, to an attempt that follows it as closely as a client's own retries do.
+	maxOvertaken = 2
+	retryGap     = 5 * time.Second
 )
 
 // failureCache has the handlers' failures that may have come too late for their callers. A turn leaves
@@ -24,8 +29,7 @@ const (
 // Each is told once, in place of a run. That is true of the attempt that gets it, which is not
 // applied either, and the attempt after that runs the handler again.
 //
-// "Not yet" is kept likewise. But a caller who has heard that may have sent what the message waits for,
-// so it is told only to one who has not.
+// "Not yet" is kept likewise. But anybody may since have sent what the message waits for; see [lateFailure.stillNotYet].
 type failureCache struct {
 	any    atomic.Bool
 	mu     sync.Mutex
@@ -40,14 +44,31 @@ type failureKey struct {
 }
 
 type lateFailure struct {
-	err     *api.Error
+	err     *api.Error // nil once it is out of date
 	at      time.Time
+	took    time.Duration
 	unheard bool // its caller's time had run out
+
+	// Of a "not yet":
+	position  ident.Position // the actor's
+	overtaken int            // how many before it were out of date when the next attempt came
+}
+
+// stillNotYet reports whether a "not yet" may stand for a run of the handler, now that the actor is at that position.
+func (f lateFailure) stillNotYet(position ident.Position, j *job) bool {
+	switch {
+	case !f.unheard && !j.send.Attempt.Settle: // it was heard, since only a caller in doubt asks that
+		return false
+	case time.Until(j.batch.Deadline) >= 2*f.took: // it has the time to hear a fresh answer
+		return false
+	}
+	return position == f.position || f.overtaken >= maxOvertaken && time.Since(f.at) <= retryGap
 }
 
 // keep remembers a client's failure if its run has left the caller less time than it took. When
 // there are too many it keeps the old ones, or each might be gone before its caller came back.
-func (c *failureCache) keep(a ident.Actor, j *job, failure *api.Error) {
+// The actor's position matters only for a "not yet".
+func (c *failureCache) keep(a ident.Actor, position ident.Position, j *job, failure *api.Error) {
 	now := time.Now()
 	ofHandler := failure.Code == api.CodeHandlerFailed || failure.Code == api.CodeNotYet
 	if !ofHandler || j.began.IsZero() || j.batch.Deadline.Sub(now) >= now.Sub(j.began) {
@@ -59,32 +80,38 @@ func (c *failureCache) keep(a ident.Actor, j *job, failure *api.Error) {
 		c.by = map[failureKey]lateFailure{}
 	}
 	maps.DeleteFunc(c.by, func(_ failureKey, f lateFailure) bool { return now.Sub(f.at) > cachedFailureLife })
-	if len(c.by) < maxCachedFailures {
-		// The key must not hold on to the request that its strings are part of.
-		a.Key = strings.Clone(a.Key)
-		c.by[failureKey{a, strings.Clone(j.id), j.fingerprint()}] = lateFailure{failure, now, now.After(j.batch.Deadline)}
+	// The key must not hold on to the request that its strings are part of.
+	a.Key = strings.Clone(a.Key)
+	key := failureKey{a, strings.Clone(j.id), j.fingerprint()}
+	if last, ok := c.by[key]; ok || len(c.by) < maxCachedFailures {
+		c.by[key] = lateFailure{failure, now, now.Sub(j.began), now.After(j.batch.Deadline), position, last.overtaken}
 		c.latest = now
 		c.any.Store(true)
 	}
 }
 
 // take returns the cached failure of a job's last attempt, or nil.
-func (c *failureCache) take(a ident.Actor, j *job) *api.Error {
+func (c *failureCache) take(a ident.Actor, position ident.Position, j *job) *api.Error {
 	if !c.any.Load() {
 		return nil
 	}
 	key := failureKey{a, j.id, j.fingerprint()}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	f, ok := c.by[key]
-	delete(c.by, key)
+	f := c.by[key]
+	if f.err != nil && f.err.Code == api.CodeNotYet && !f.stillNotYet(position, j) {
+		f.err = nil
+		f.overtaken++
+		key.actor.Key, key.id = strings.Clone(a.Key), strings.Clone(j.id) // a map takes the key too
+		c.by[key] = f
+	} else {
+		delete(c.by, key)
+	}
 	if time.Since(c.latest) > cachedFailureLife {
 		clear(c.by)
 	}
 	c.any.Store(len(c.by) > 0)
-	if !ok || time.Since(f.at) > cachedFailureLife {
-		return nil
-	} else if f.err.Code == api.CodeNotYet && !f.unheard && !j.send.Attempt.Settle { // which only one in doubt asks
+	if time.Since(f.at) > cachedFailureLife {
 		return nil
 	}
 	return f.err
@@ -106,7 +133,7 @@ func (a *activation) retell(j *job) (answered bool) {
 	if j.kind != sendJob {
 		return false
 	}
-	failure := a.shard.failures.take(a.actor, j)
+	failure := a.shard.failures.take(a.actor, a.journal.Position(), j)
 	switch {
 	case failure == nil:
 		return false

@@ -49,6 +49,7 @@ type note struct {
 	PanicUntil time.Time `json:",omitzero"`
 	EachBeat   bool      `json:",omitzero"` // writes the line for each of its timer's beats
 	Lag        bool      `json:",omitzero"` // adds how old the turn's time is
+	Awaits     string    `json:",omitzero"` // says "not yet" until the diary has this line
 }
 
 // form is much larger than its JSON, if it is blank.
@@ -80,6 +81,8 @@ func (n note) Apply(t *actor.Turn[diary]) error {
 	switch {
 	case n.Refuse:
 		return errors.New("no")
+	case n.Awaits != "" && !slices.Contains(t.State.Lines, n.Awaits):
+		return actor.NotYet("as asked")
 	case n.Panic, t.Now().Before(n.PanicUntil):
 		panic("as asked")
 	case n.Exit:
