@@ -30,6 +30,13 @@ var _ = guard([]safeguard{
 		unseen: "a call may give up there",
 	},
 	{
+		name: "an attempt whose own worker is killed is counted",
+		file: "internal/worker/goworker/pool.go",
+		find: `case next != nil && !(t.alone && wasKilled(err)):`, put: `case BROKEN && wasKilled(err) || next != nil && !(t.alone && wasKilled(err)):`,
+		test:   "TestAnAttemptThatIsKilledAloneCounts",
+		unseen: "no provider there has its worker killed at every attempt",
+	},
+	{
 		name: "only a few runs of a handler compute at once",
 		file: "internal/admission/gate.go",
 		find: `if g.inside.Add(1) <= places {`, put: `if g.inside.Add(1) <= places || BROKEN {`,

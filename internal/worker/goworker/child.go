@@ -113,6 +113,7 @@ type trip struct {
 	call     *invoke.Call
 	timeout  time.Duration
 	returned invoke.Return // by its latest run
+	alone    bool          // its worker ended during that run, and had no other call from the run's start
 }
 
 func (t *trip) outcome(err error) (invoke.Return, error) { return t.returned, err }
@@ -181,7 +182,7 @@ func (c *child) exchange(ctx context.Context, t *trip) (err error) {
 	if err := t.enter(ctx); err != nil {
 		return err
 	}
-	number, responses := c.register()
+	number, responses, first := c.register()
 	defer c.unregister(number)
 	limit := startLimit(t.timeout)
 	defer limit.look.Stop()
@@ -213,6 +214,7 @@ func (c *child) exchange(ctx context.Context, t *trip) (err error) {
 			requests, next = c.requests, &request{Number: number, Page: t.answer(ctx, r.Scan)}
 		case <-c.ended:
 			if len(responses) == 0 { // or it has answered first
+				t.alone = first && c.isLatest(number)
 				return c.exit
 			}
 		case <-limit.look.C:
@@ -223,12 +225,19 @@ func (c *child) exchange(ctx context.Context, t *trip) (err error) {
 	}
 }
 
-func (c *child) register() (number uint64, responses chan *response) {
+// register also reports whether the child is alive and has no other call.
+func (c *child) register() (number uint64, responses chan *response, first bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.numbers++
 	c.calls[c.numbers] = make(chan *response, 1)
-	return c.numbers, c.calls[c.numbers]
+	return c.numbers, c.calls[c.numbers], len(c.calls) == 1 && !closed(c.ended)
+}
+
+func (c *child) isLatest(number uint64) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.numbers == number
 }
 
 func (c *child) unregister(number uint64) {

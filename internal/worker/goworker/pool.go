@@ -107,7 +107,8 @@ func (p *Pool) Run(ctx context.Context, call *invoke.Call, timeout time.Duration
 	return t.outcome(err)
 }
 
-// attempt runs a provider once.
+// attempt runs a provider once. An interrupted attempt is not counted, so each must take the search a step further.
+// A call that loses a worker of its own has come to the end of that, and has failed even if it has not crashed.
 func (p *Pool) attempt(ctx context.Context, t *trip) (err error) {
 	p.mu.Lock()
 	next := p.interrupted[t.call.Key]
@@ -121,6 +122,14 @@ func (p *Pool) attempt(ctx context.Context, t *trip) (err error) {
 	} else {
 		next, err = p.runInGroup(ctx, next, t)
 	}
+	switch {
+	case next != nil && !(t.alone && wasKilled(err)):
+		err = errInterrupted
+	case wasKilled(err):
+		next, err = new(split), errLostWorker // it stays apart, in case it is the cause
+	case invoke.Is(err, invoke.Crashed) && p.checkSound() != nil:
+		err = errLostWorker
+	}
 	if next != nil {
 		p.mu.Lock()
 		if len(p.interrupted) == maxInterrupted {
@@ -129,13 +138,13 @@ func (p *Pool) attempt(ctx context.Context, t *trip) (err error) {
 		p.interrupted[t.call.Key] = next
 		p.mu.Unlock()
 	}
-	if next != nil || invoke.Is(err, invoke.Crashed) && (wasKilled(err) || p.checkSound() != nil) {
-		return errInterrupted
-	}
 	return err
 }
 
-var errInterrupted = invoke.Failuref(invoke.Interrupted, "%v", app.ErrInterrupted)
+var (
+	errInterrupted = invoke.Failuref(invoke.Interrupted, "%v", app.ErrInterrupted)
+	errLostWorker  = invoke.Failuref(invoke.Failed, "its worker was killed or has ended, with no other call in it")
+)
 
 // runShared returns where the call is to be repeated, unless err is its own outcome.
 func (p *Pool) runShared(ctx context.Context, t *trip) (next *split, err error) {

@@ -369,6 +369,63 @@ func TestAnAttemptReachesItsServiceOnceAndOnlyTheCulpritCrashes(t *testing.T) {
 	})
 }
 
+// The kernel kills the worker of call 0 at each attempt. Only the first round may have a search.
+func TestAnAttemptThatIsKilledAloneCounts(t *testing.T) {
+	for _, others := range []int{0, 1, 20} {
+		synctest.Test(t, func(t *testing.T) {
+			pool := NewPool(inMemory(func(kill func()) invoke.Program {
+				try := func(_ context.Context, key string, _ []byte) (app.Result, error) {
+					if time.Sleep(time.Second); key == "0" {
+						kill()
+					}
+					time.Sleep(time.Second)
+					return app.Result{Ending: app.Replied}, nil
+				}
+				return invoke.Program{Services: app.Services{"bank": {Timeout: time.Minute, Try: try}}}
+			}))
+			for round := range 3 {
+				var calls sync.WaitGroup
+				for i := range 1 + others {
+					calls.Go(func() {
+						_, err := pool.Run(t.Context(), attemptAt(fmt.Sprint(i)), time.Minute)
+						for n := 0; n < 10 && others > 0 && round == 0 && err == errInterrupted; n++ {
+							_, err = pool.Run(t.Context(), attemptAt(fmt.Sprint(i)), time.Minute)
+						}
+						if i == 0 && !invoke.Is(err, invoke.Failed) || i != 0 && err != nil {
+							t.Errorf("with %d others, in round %d, call %d: %v", others, round, i, err)
+						}
+					})
+				}
+				calls.Wait()
+			}
+			pool.Close()
+			time.Sleep(time.Minute)
+		})
+	}
+}
+
+func TestAnAttemptCountsInAWorkerThatEndsByItself(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := NewPool(func() (Process, error) {
+			near, far := net.Pipe()
+			time.AfterFunc(settleTime/2, func() { far.Close() })
+			try := func(context.Context, string, []byte) (app.Result, error) {
+				time.Sleep(settleTime)
+				return app.Result{Ending: app.Replied}, nil
+			}
+			go Serve(far, invoke.Program{Services: app.Services{"bank": {Timeout: time.Minute, Try: try}}}, nil)
+			return dying{near}, nil
+		})
+		for _, want := range []error{errInterrupted, errLostWorker} { // in the shared worker, and in its own
+			if _, err := pool.Run(t.Context(), attemptAt("k"), time.Minute); err != want {
+				t.Errorf("got %v, want %v", err, want)
+			}
+		}
+		pool.Close()
+		time.Sleep(time.Minute)
+	})
+}
+
 func TestAProviderInAWorkerHasItsCallersContext(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pool := providing(func(ctx context.Context, _ string, _ func()) error {
