@@ -108,6 +108,24 @@ class ConnectionsTest(unittest.TestCase):
             self.assertRaises(keelhaul.Unknown, actor.send, "m")
         self.assertEqual(ends, [])
 
+    def test_a_watch_asks_again_on_the_same_connection(self) -> None:
+        """A far client whose every question paid for the handshakes would always be too late."""
+        ports, ages = list[int](), iter([0, 0, 60_000])
+
+        class Handler(BaseHTTPRequestHandler):
+            protocol_version = "HTTP/1.1"
+
+            def do_GET(self) -> None:
+                ports.append(self.client_address[1])
+                head = b"HTTP/1.1 200 OK\r\nKeelhaul-Looked-Back: true\r\nKeelhaul-Age-Ms: %d\r\n" % next(ages)
+                time.sleep(0.3)
+                self.wfile.write(head + b"Content-Length: 7\r\n\r\nid: 6\n\n")
+
+        with keelhaul.Client(self.listen(Handler)) as client:
+            actor = client.actor("t", "k")
+            self.assertEqual(actor._process.get().nodes.next_turn(actor._get("/watch?peek=true")), (7, 0))
+        self.assertEqual(ports, ports[:1] * 3)
+
     def test_a_crowd_of_watches_asks_few_nodes_each(self) -> None:
         watches, asked, answer = 30, Counter[Node](), threading.Event()
         arrived, lock = threading.Semaphore(0), threading.Lock()

@@ -105,3 +105,6 @@ type Place struct {
 	// NoOldValues, if not nil, says what the program must declare before any value from before cluster version 11 is read here.
 	NoOldValues error
 }
+
+// ReadAsList is the reading, in [Place.Readings], of a list that keeps its order and its repeats.
+const ReadAsList = "a list"

@@ -54,6 +54,13 @@ func load(t *testing.T) *openapi3.T {
 	return doc
 }
 
+func TestAnErasureNeedsItsID(t *testing.T) {
+	erasure := load(t).Paths.Value("/v1/actors/shipment/{key}").Delete
+	if id := erasure.Parameters.GetByInAndName("header", "Idempotency-Key"); id == nil || !id.Required {
+		t.Errorf("the node refuses an erasure without an id, and its description has %+v", id)
+	}
+}
+
 func TestPaths(t *testing.T) {
 	paths := load(t).Paths
 	if paths.Value("/v1/actors/shipment/{key}/customs_fee") == nil {

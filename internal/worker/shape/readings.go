@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/values"
 )
 
@@ -29,7 +30,7 @@ func (r readings) add(s *Shape, written *values.Outline, path string) {
 	case s.kind == dictionary:
 		r.add(s.elem, written.Elem, path+"{}")
 	case s.kind == list:
-		r[path] = map[bool]string{false: "a list", true: "a set"}[s.unique]
+		r[path] = map[bool]string{false: app.ReadAsList, true: "a set"}[s.unique]
 		r.add(s.elem, written.Elem, path+"[]")
 	}
 	for i := 0; written != nil && i < len(s.fields); i++ {

@@ -188,7 +188,7 @@ class Node:
         except BaseException:
             connection.close()
             raise
-        self._keep(connection)
+        self.keep(connection)
         waited = _number(response, "Keelhaul-Queue-Ms") / 1000
         return Answer(document, waited, _retry_after(response), response.getheader("Keelhaul-Hosting", ""))
 
@@ -276,7 +276,7 @@ class Node:
             connection.close()
             raise
         if isinstance(failure, Problem):
-            self._keep(connection)
+            self.keep(connection)
         else:  # the true answer may still be on its way, and would be taken for that to the next request
             connection.close()
         settled = isinstance(failure, Problem) and failure.settled
@@ -317,7 +317,8 @@ class Node:
         with self._lock:
             return self._idle.pop() if self._idle else None
 
-    def _keep(self, connection: Connection) -> None:
+    def keep(self, connection: Connection) -> None:
+        """Leave a connection whose answer has been read to the next request."""
         with self._lock:
             self._last_used = time.monotonic()
             if connection.sock is not None and len(self._idle) < self.max_idle:

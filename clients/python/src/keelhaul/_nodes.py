@@ -153,6 +153,7 @@ class Nodes:
                         raise Problem(503, "unavailable", "a node of an earlier release cannot say where the actor was")
                     if stream.age is None or time.monotonic() - began <= stream.age + ASK_AGAIN_WITHIN:
                         return stream.next, stream.recoveries
+                    stream.release()
             raise Problem(503, "unavailable", "the node's answers come too late")
 
         return self._at_once(

@@ -1,6 +1,7 @@
 """One connection of a watch."""
 
 from collections.abc import Iterator
+from contextlib import suppress
 from http.client import HTTPException, HTTPResponse
 from itertools import chain
 
@@ -20,6 +21,7 @@ class Stream:
     def __init__(self, node: Node, request: Request, beat: float, start: int | None) -> None:
         """Make one attempt, as far as the first event. Only that tells a node's stream from any other 200."""
         self._connection, self._response = node.open(request, 2 * beat, beat)
+        self._node, self._released = node, False
         try:
             events = _events(self._response)
             first = next(events, {})
@@ -45,9 +47,17 @@ class Stream:
             self.next += event.get("event") == "turn"
             yield event
 
+    def release(self) -> None:
+        """Read a peek to its end, and keep its connection, so that the next question waits for no handshake."""
+        with suppress(*BROKEN):
+            self._response.read()
+            self._node.keep(self._connection)
+            self._released = True
+
     def close(self) -> None:
         self._response.close()
-        self._connection.close()
+        if not self._released:
+            self._connection.close()
 
 
 def _next_before(event: Event) -> int | None:
