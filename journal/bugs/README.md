@@ -10,6 +10,7 @@ whatever an entry says. Entries were sorted into areas by their words, so search
 - [The connector](connector/README.md)
 - [Clients and the HTTP API](clients/README.md)
 - [Handlers, memory and overload](handlers/README.md)
+- [Workers](workers/README.md)
 - [Replication and disks](replication/README.md)
 - [Membership and placement](cluster/README.md)
 - [Recovery and backups](recovery/README.md)

@@ -448,3 +448,21 @@ Where the runtime had guessed, it now records the missing fact, has the user sta
 - [598](598-what-the-seal-of-version-13-covers.md) What the seal of version 13 covers.
 - [600](600-the-shape-of-the-code-at-0-1-0.md) The command line without its large type, and the shape of the code at 0.1.0.
 - [603](603-the-rate-that-holds.md) The rate that holds at the full size.
+
+## Cluster version 14
+
+- [610](610-every-answer-names-its-question.md) Every answer names its question.
+- [611](611-a-node-pins-its-code.md) A node pins its code.
+- [612](612-no-worker-is-a-fork.md) No worker is a fork.
+- [615](615-finishing-erasures-that-were-undone.md) Finishing the erasures that were undone.
+- [616](616-a-timer-searches-at-its-turn.md) A timer searches at its own turn.
+- [617](617-one-file-of-cases-of-doubt.md) One file of cases of doubt, for three clients.
+- [618](618-when-a-turn-was-saved.md) When a turn was saved.
+- [620](620-a-lease-on-the-archive.md) A lease on the archive.
+- [621](621-check-then-seal-then-delete.md) Check, then seal, then delete.
+- [622](622-the-archive-is-a-witness.md) The archive is a witness.
+- [625](625-one-identity-for-a-refused-event.md) 625. One identity for a refused event.
+- [630](630-a-load-loses-nothing.md) 630. A load loses nothing.
+- [635](635-one-door-to-the-store.md) One door to the archive's store.
+- [640](640-settings-are-unconfirmed-after-a-recovery.md) 640. Settings are unconfirmed after a recovery.
+- [645](645-a-gate-for-runs-that-compute.md) A gate for runs that compute.

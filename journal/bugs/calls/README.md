@@ -5,6 +5,8 @@
 - [`busy_actors_hold_parked_crash_retries`](bug-busy-actors-hold-parked-crash-retries.md) Busy actors held up the retries of parked crashes.
 - [`busy_actors_timers_fire_out_of_order`](bug-busy-actors-timers-fire-out-of-order.md) Beside busy clients, an actor's timers fired out of order.
 - [`busy_node_is_taken_for_spinning`](bug-busy-node-is-taken-for-spinning.md) A busy node took two blocked calls for endless loops.
+- [`call_in_doubt_times_out`](bug-call-in-doubt-times-out.md) A sound call timed out while it was parked.
+- [`calls_are_parked_after_settle_and_retry`](bug-calls-are-parked-after-settle-and-retry.md) Calls were parked after `calls settle` and `calls retry` had succeeded.
 - [`calls_under_way_outgrow_memory`](bug-calls-under-way-outgrow-memory.md) Calls under way outgrew a node's memory.
 - [`ceiling_of_calls_stops_a_quick_service`](bug-ceiling-of-calls-stops-a-quick-service.md) At the ceiling for calls a quick service all but stopped.
 - [`chains_of_timers_starve_a_later_one`](bug-chains-of-timers-starve-a-later-one.md) Chains of timers in the past starved a later timer.
@@ -17,6 +19,7 @@
 - [`example_logs_its_payment_key`](bug-example-logs-its-payment-key.md) The example logged its payment provider's key.
 - [`expired_call_leaves_after_a_release`](bug-expired-call-leaves-after-a-release.md) A recovery revived a call whose deadline had passed.
 - [`failed_accept`](bug-failed-accept.md) One failed accept closed the API for good.
+- [`failed_retry_renames_a_calls_doubt`](bug-failed-retry-renames-a-calls-doubt.md) A failed retry changed the kind of a call's doubt.
 - [`failing_calls_rewrite_their_actors_state`](bug-failing-calls-rewrite-their-actors-state.md) Each failed attempt at a call writes its actor's state again.
 - [`failing_calls_rewrite_their_requests`](bug-failing-calls-rewrite-their-requests.md) Each failed attempt at a call wrote its request again.
 - [`failing_calls_use_up_the_disks_allowance`](bug-failing-calls-use-up-the-disks-allowance.md) While a service was down, its large calls got other actors' sends refused.
@@ -60,12 +63,17 @@
 - [`own_retry_is_called_a_duplicate`](bug-own-retry-is-called-a-duplicate.md) A Go call's own retry was called a duplicate.
 - [`parked_reads_are_unbounded`](bug-parked-reads-are-unbounded.md) Retries read parked messages outside the limit on reads.
 - [`parked_retries_stop_actor`](bug-parked-retries-stop-actor.md) Retries of parked messages stopped their actor.
+- [`parked_skip_drops_a_calls_sequel`](bug-parked-skip-drops-a-calls-sequel.md) `parked skip` dropped the sequel of a parked call.
 - [`parked_timers_come_back_in_any_order`](bug-parked-timers-come-back-in-any-order.md) After a fix was deployed, parked timers fired in any order.
 - [`read_ahead_fails_turn`](bug-read-ahead-fails-turn.md) Reading ahead failed a turn on a row that it never asked for.
 - [`refused_question_is_not_listed`](bug-refused-question-is-not-listed.md) A refused question was not listed.
+- [`release_beside_old_hosts_pays_twice`](bug-release-beside-old-hosts-pays-twice.md) A release in a half-upgraded cluster paid twice.
+- [`repair_page_leaves_debits_uncollected`](bug-repair-page-leaves-debits-uncollected.md) The repair of a bad release left the waiting debits uncollected.
 - [`repeating_timer_kills`](bug-repeating-timer-kills.md) One repeating timer killed nodes for ever.
 - [`reserves_of_many_services_outgrow_memory`](bug-reserves-of-many-services-outgrow-memory.md) The reserves of many services outgrow a node's memory.
 - [`restore_counts_held_time_against_deadlines`](bug-restore-counts-held-time-against-deadlines.md) A restore counted an earlier hold against deadlines.
+- [`restore_regroups_a_sum_of_beats`](bug-restore-regroups-a-sum-of-beats.md) After a restore, a call for a sum of beats charged too little.
+- [`restore_that_releases_settles_the_books`](bug-restore-that-releases-settles-the-books.md) `restore --release-calls` also settled the books.
 - [`retry_of_parked_call_stops_its_actor`](bug-retry-of-parked-call-stops-its-actor.md) The retry of a parked call stopped its actor.
 - [`rolling_update_outruns_a_rebuild`](bug-rolling-update-outruns-a-rebuild.md) A rolling update outran a rebuild.
 - [`sabotage_survives_by_chance`](bug-sabotage-survives-by-chance.md) A broken safeguard could survive its test by chance, and fail CI.

@@ -3,9 +3,11 @@
 - [`aborted_webhooks_exhaust_a_typescript_heap`](bug-aborted-webhooks-exhaust-a-typescript-heap.md) Aborting a backlog of webhooks exhausted a TypeScript heap.
 - [`after_repeated_id`](bug-after-repeated-id.md) A message overtook an earlier one, if the one between them was a redelivery.
 - [`backup_takes_an_empty_200_for_the_end`](bug-backup-takes-an-empty-200-for-the-end.md) A backup took a proxy's empty 200 for the end of a shard.
+- [`bad_body_in_a_chain_blocks_its_actor`](bug-bad-body-in-a-chain-blocks-its-actor.md) A bad body behind a slow turn blocked its actor.
 - [`batch_of_floats_stops_the_node`](bug-batch-of-floats-stops-the-node.md) A batch of tiny floats ended a node.
 - [`batch_with_an_id_twice`](bug-batch-with-an-id-twice.md) A chain that came back to one of its ids lost its order in a batch.
 - [`batches_queue_for_handshakes`](bug-batches-queue-for-handshakes.md) Behind a load balancer, the Go client starved on its turns at handshakes.
+- [`blocked_unknown_loses_its_place`](bug-blocked-unknown-loses-its-place.md) Messages behind a blocked one heard ErrUnknown, and lost their places.
 - [`cached_webhook_refuses_a_sound_event`](bug-cached-webhook-refuses-a-sound-event.md) After a deploy, a new webhook called a sound event invalid.
 - [`callers_behind_a_stuck_message_fill_a_go_client`](bug-callers-behind-a-stuck-message-fill-a-go-client.md) Callers behind a stuck message fill a Go client.
 - [`callers_that_wait_for_room_slow_a_go_client`](bug-callers-that-wait-for-room-slow-a-go-client.md) Callers that wait for room slow a Go client.
@@ -20,10 +22,12 @@
 - [`crowd_of_watches_fails_on_a_sound_cluster`](bug-crowd-of-watches-fails-on-a-sound-cluster.md) A crowd of watches failed on a sound cluster.
 - [`dead_host_is_never_forgotten`](bug-dead-host-is-never-forgotten.md) A gateway answered 503 for ever after a host had lost power.
 - [`dead_newcomer_retires_its_successor`](bug-dead-newcomer-retires-its-successor.md) The request of a newcomer that had died retired the one that ran in its place.
+- [`doubt_hides_wrong_cluster`](bug-doubt-hides-wrong-cluster.md) A message in doubt hid a forced recovery.
 - [`equal_webhook_says_not_applied`](bug-equal-webhook-says-not-applied.md) A webhook said Unavailable while an equal call applied the event.
 - [`expired_watch_gives_bad_advice`](bug-expired-watch-gives-bad-advice.md) After a restore, an expired watch advised another that expired too.
 - [`far_client_never_connects`](bug-far-client-never-connects.md) A Go client that is further away than its `AttemptTimeout` never gets through.
 - [`far_typescript_client_never_connects`](bug-far-typescript-client-never-connects.md) A far TypeScript client never connected.
+- [`far_watch_of_a_busy_actor_never_starts`](bug-far-watch-of-a-busy-actor-never-starts.md) A Python client that was 200 ms away could not watch a busy actor.
 - [`feed_readers_misplace_a_states_version`](bug-feed-readers-misplace-a-states-version.md) The Python and TypeScript feed readers misplace a state's version.
 - [`first_python_clients_get_unknown_codes`](bug-first-python-clients-get-unknown-codes.md) The first Python clients get codes that they do not know.
 - [`go_client_dials_only_the_dead_address`](bug-go-client-dials-only-the-dead-address.md) The Go client dialled only a name's dead address.
@@ -39,6 +43,7 @@
 - [`hung_actors_stop_a_clients_others`](bug-hung-actors-stop-a-clients-others.md) Messages to actors that hung held up a client's others.
 - [`hung_message_blocks_its_sender`](bug-hung-message-blocks-its-sender.md) A message whose handler hung blocked its client's sends to that actor.
 - [`idle_connections_lead_to_a_hung_node`](bug-idle-connections-lead-to-a-hung-node.md) Clients tried each idle connection to a hung node.
+- [`if_states_404_is_applied_after_all`](bug-if-states-404-is-applied-after-all.md) A send with If-State got 404, and was then applied.
 - [`interrupted_python_send_hangs`](bug-interrupted-python-send-hangs.md) An interrupted Python send made later ones hang.
 - [`interrupted_python_send_passes_for_not_applied`](bug-interrupted-python-send-passes-for-not-applied.md) An interrupted Python send passed for not applied.
 - [`interrupted_python_send_wakes_no_successor`](bug-interrupted-python-send-wakes-no-successor.md) An interrupted Python send woke no successor.
@@ -53,11 +58,13 @@
 - [`lone_message_fails_behind_a_proxy`](bug-lone-message-fails-behind-a-proxy.md) A Go message that went alone failed behind a proxy that decodes paths.
 - [`long_integer_ends_python_watches`](bug-long-integer-ends-python-watches.md) A long integer ended Python's watches.
 - [`long_text_is_never_found`](bug-long-text-is-never-found.md) A query for a long text was retried until its time-out.
+- [`look_back_counts_an_unsaved_turn`](bug-look-back-counts-an-unsaved-turn.md) Looking back counted a turn that was not yet saved.
 - [`misspelt_message_blocks_its_actor`](bug-misspelt-message-blocks-its-actor.md) A misspelt message blocked its actor.
 - [`not_yet_blocks_the_next_message`](bug-not-yet-blocks-the-next-message.md) An early message in doubt blocked the one that it waited for.
 - [`old_clients_watch_ends_at_the_upgrade`](bug-old-clients-watch-ends-at-the-upgrade.md) An old client's watch ended at the upgrade.
 - [`old_node_lists_beyond_the_prefix`](bug-old-node-lists-beyond-the-prefix.md) On an older node, a listing by prefix gave every actor.
 - [`old_padded_id_applies_twice`](bug-old-padded-id-applies-twice.md) An id that an earlier version saved with its padding was applied again without it.
+- [`one_doubt_guards_only_a_batchs_first_send`](bug-one-doubt-guards-only-a-batchs-first-send.md) One age of a doubt guarded only a batch's first send.
 - [`one_rejection_slows_a_burst`](bug-one-rejection-slows-a-burst.md) One rejection slowed a burst.
 - [`overload_outlasts_heal`](bug-overload-outlasts-heal.md) On overwhelmed cores, a split costs far more than 15 s.
 - [`oversized_send_stops_its_actor`](bug-oversized-send-stops-its-actor.md) A message over a limit held up its actor for good.
@@ -83,6 +90,7 @@
 - [`rejected_messages_stall_a_go_clients_line`](bug-rejected-messages-stall-a-go-clients-line.md) Each rejected message stalled a Go client's line.
 - [`rejections_of_many_actors_stall_a_go_client`](bug-rejections-of-many-actors-stall-a-go-client.md) Rejections at many actors stalled a Go client.
 - [`repeat_behind_the_head_says_not_applied`](bug-repeat-behind-the-head-says-not-applied.md) A repeat of a message in doubt was told "not applied".
+- [`repeat_with_bad_token_loses_its_place`](bug-repeat-with-bad-token-loses-its-place.md) A repeat with a bad token lost its message's place.
 - [`repeated_webhook_says_not_applied`](bug-repeated-webhook-says-not-applied.md) A repeated webhook said "not applied" of an applied message.
 - [`respelled_webhook_repeat_is_told_not_applied`](bug-respelled-webhook-repeat-is-told-not-applied.md) A webhook's repeat in another spelling was told "not applied".
 - [`returned_shard_stays`](bug-returned-shard-stays.md) A shard that was given back stayed on a node that had become much busier.
@@ -97,9 +105,12 @@
 - [`silent_proxy_delays_sends`](bug-silent-proxy-delays-sends.md) A proxy that closes in silence delays a far Go client's sends.
 - [`slow_commits_outlast_a_go_clients_attempts`](bug-slow-commits-outlast-a-go-clients-attempts.md) Slow commits outlast a Go client's attempts.
 - [`slow_failure_blocks_small_clients`](bug-slow-failure-blocks-small-clients.md) One slow failure stopped a Python or TypeScript client's sends to an actor.
+- [`slow_not_yet_stops_a_source`](bug-slow-not-yet-stops-a-source.md) A slow "not yet" was never heard.
 - [`small_clients_never_get_past_a_backlog`](bug-small-clients-never-get-past-a-backlog.md) The Python and TypeScript clients never got past an actor's backlog.
 - [`stalled_batch_counts_a_thousand_sends`](bug-stalled-batch-counts-a-thousand-sends.md) A stalled batch of two sends counted as a thousand.
 - [`stand_in_costs_a_request_its_connection`](bug-stand-in-costs-a-request-its-connection.md) A test of typed reads failed about one time in twenty.
+- [`starved_watch_skips_a_turn`](bug-starved-watch-skips-a-turn.md) A starved client's watch skipped a turn.
+- [`states_list_ignores_its_prefix`](bug-states-list-ignores-its-prefix.md) A list of states passed over `?prefix=`.
 - [`stuck_actors_delay_a_go_clients_others`](bug-stuck-actors-delay-a-go-clients-others.md) Thousands of stuck actors delayed a Go client's other messages.
 - [`stuck_actors_stop_a_go_client`](bug-stuck-actors-stop-a-go-client.md) Messages to stuck actors filled a Go client, and stopped its others.
 - [`successor_of_repeat_overtakes`](bug-successor-of-repeat-overtakes.md) A message that names only a repeat can overtake what that comes after.
@@ -119,6 +130,7 @@
 - [`typescript_webhook_outlasts_its_signal`](bug-typescript-webhook-outlasts-its-signal.md) A TypeScript webhook's call outlasted its signal and its time-out.
 - [`unanswered_reset_stops_a_webhook_sink`](bug-unanswered-reset-stops-a-webhook-sink.md) An unanswered reset stopped a webhook's sink for good.
 - [`unknown_message_is_dropped_and_overtaken`](bug-unknown-message-is-dropped-and-overtaken.md) The Go client said "unknown", dropped the message, and let the next one pass.
+- [`unknown_message_loses_its_place_to_a_403`](bug-unknown-message-loses-its-place-to-a-403.md) A 403 took the place of a message that had heard ErrUnknown.
 - [`unread_webhook_is_told_unknown`](bug-unread-webhook-is-told-unknown.md) A webhook that gave up before its body was read was told Unknown.
 - [`waiting_callers_fill_a_go_client`](bug-waiting-callers-fill-a-go-client.md) Callers who wait for stuck actors fill a Go client.
 - [`waiting_repeat_outlives_its_id`](bug-waiting-repeat-outlives-its-id.md) A repeat that waited outlived its id.

@@ -9,8 +9,10 @@
 - [`cursor_outlives_its_key_prefixes`](bug-cursor-outlives-its-key-prefixes.md) A cursor outlives its key prefixes.
 - [`doubt_outlives_forgetid_waiver`](bug-doubt-outlives-forgetid-waiver.md) A repeat was applied again once a deploy had taken `ForgetID` off.
 - [`down_shard_stops_a_quiet_types_feed`](bug-down-shard-stops-a-quiet-types-feed.md) A shard that was down stopped a quiet type's feed on the others.
+- [`early_answer_hides_an_erasure`](bug-early-answer-hides-an-erasure.md) An early answer lost the word that its reply was erased.
 - [`erased_account_reuses_a_debits_key`](bug-erased-account-reuses-a-debits-key.md) An erased account's new debit left under an old one's key.
 - [`erasure_cascades_to_a_live_refused_row`](bug-erasure-cascades-to-a-live-refused-row.md) An erasure cascades to a live actor's refused row.
+- [`erasure_from_a_producer_is_undone`](bug-erasure-from-a-producer-is-undone.md) A call's end undid an erasure.
 - [`erasures_fill_every_disk`](bug-erasures-fill-every-disk.md) Erasures filled every disk, and no node could start again.
 - [`expired_history_gives_no_room_back`](bug-expired-history-gives-no-room-back.md) History expired, and its room did not come back.
 - [`expired_id_is_never_free`](bug-expired-id-is-never-free.md) An id that was left in doubt could never be used again.
@@ -36,6 +38,7 @@
 - [`index_has_value_of_unstored_state`](bug-index-has-value-of-unstored-state.md) An index had a value that the stored state did not give.
 - [`index_queries_outgrow_memory`](bug-index-queries-outgrow-memory.md) Queries of an index outgrew a node's memory.
 - [`init_takes_any_retention`](bug-init-takes-any-retention.md) `init` took a retention of a millisecond, or one that overflowed.
+- [`keyless_erasure_breaks_the_openapi`](bug-keyless-erasure-breaks-the-openapi.md) The OpenAPI document said that an erasure needs no id.
 - [`killed_feed_command_keeps_erased_states`](bug-killed-feed-command-keeps-erased-states.md) A killed feed command left states in a hidden file.
 - [`killed_feed_command_misses_an_erasure`](bug-killed-feed-command-misses-an-erasure.md) The feed command, killed in its first page, never told of an erasure.
 - [`late_failure_quotes_an_erased_state`](bug-late-failure-quotes-an-erased-state.md) A kept panic showed an erased state.
@@ -52,11 +55,15 @@
 - [`refused_row_revives_an_erased_actor`](bug-refused-row-revives-an-erased-actor.md) After a rollback of the connector, a refused row brought an erased actor back.
 - [`refused_state_keeps_an_erased_row`](bug-refused-state-keeps-an-erased-row.md) An erased actor kept its row in PostgreSQL if its next state was refused.
 - [`replayed_erasure_pays_twice`](bug-replayed-erasure-pays-twice.md) A replayed erasure pays twice.
+- [`restore_after_a_longer_retention_deletes_bodies`](bug-restore-after-a-longer-retention-deletes-bodies.md) A restore after a longer retention erased bodies early.
+- [`retention_taken_back_drops_history`](bug-retention-taken-back-drops-history.md) A retention that was taken back at once still took a quiet shard's history.
+- [`retry_of_a_keyless_erasure_destroys_later_turns`](bug-retry-of-a-keyless-erasure-destroys-later-turns.md) The retry of an erasure without an id erased later turns.
 - [`send_all_revives_erased_actors`](bug-send-all-revives-erased-actors.md) send-all gave erased and ended actors a state again.
 - [`settled_copy_is_applied_after_ids_expire`](bug-settled-copy-is-applied-after-ids-expire.md) A copy that had been settled was applied when its actor's ids expired.
 - [`short_retention_keeps_a_sequels_body`](bug-short-retention-keeps-a-sequels-body.md) A large sequel's body stayed in the files beyond its type's retention.
 - [`short_retention_keeps_reasons`](bug-short-retention-keeps-reasons.md) A refusal's reason outlived its type's retention.
 - [`sinks_leave_out_an_empty_state`](bug-sinks-leave-out-an-empty-state.md) Topics and webhooks got no state where the feed had an empty one.
+- [`stale_producer_erases_and_batches`](bug-stale-producer-erases-and-batches.md) A producer's epoch fenced only single sends.
 - [`swept_sink_keeps_its_refused_mark`](bug-swept-sink-keeps-its-refused-mark.md) A sink's cursor still said `refused:` after a sweep.
 - [`unverified_repeat_hides_its_erasure`](bug-unverified-repeat-hides-its-erasure.md) An erased reply passed for null in id_unverified.
 - [`upgrade_checks_no_index`](bug-upgrade-checks-no-index.md) The deploy that upgraded to version 12 checked no index.

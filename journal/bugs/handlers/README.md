@@ -55,12 +55,15 @@
 - [`slow_start_lets_a_handler_kill_for_ever`](bug-slow-start-lets-a-handler-kill-for-ever.md) In a program that was slow to start, a handler killed nodes for ever.
 - [`small_body_with_vast_exponent_stops_nodes`](bug-small-body-with-vast-exponent-stops-nodes.md) A body of 24 bytes took a node past its memory.
 - [`stray_crash_starts_a_sandbox_for_each`](bug-stray-crash-starts-a-sandbox-for-each.md) A crash that no call repeated started a sandbox for each handler.
+- [`tie_lets_a_later_timer_pass_a_chain`](bug-tie-lets-a-later-timer-pass-a-chain.md) A tie let later timers pass a chain.
+- [`timers_short_of_memory_never_fire`](bug-timers-short-of-memory-never-fire.md) Timers that were short of memory never fired.
 - [`two_hung_handlers_stall_sound_bodies`](bug-two-hung-handlers-stall-sound-bodies.md) After two handlers had hung, sound bodies waited for the sandbox again and again.
 - [`two_kills_bar_a_handler`](bug-two-kills-bar-a-handler.md) Two kills from outside fail a sound handler for an hour.
 - [`two_kills_convict_a_handler_with_scratch_memory`](bug-two-kills-convict-a-handler-with-scratch-memory.md) Two kills convict a handler that needs much memory for a moment.
 - [`two_reads_are_blamed_for_a_crash`](bug-two-reads-are-blamed-for-a-crash.md) Two reads of one actor were blamed for another's crash.
 - [`unread_metrics`](bug-unread-metrics.md) Unread scrapes took a node past its --memory.
 - [`untold_death_repeats`](bug-untold-death-repeats.md) A handler kills again when no node learns of its last death.
+- [`wait_for_memory_swaps_two_timers`](bug-wait-for-memory-swaps-two-timers.md) A wait for memory let a later timer pass.
 - [`watchers_take_all_connections`](bug-watchers-take-all-connections.md) Under a low limit on open files, watchers took all connections.
 - [`empty_shape_panics`](bug-empty-shape-panics.md) An empty shape made its check panic. **Superseded:** [stamps and probes](../README.md#superseded).
 - [`each_provider_starts_a_sandbox_after_a_kill`](bug-each-provider-starts-a-sandbox-after-a-kill.md) After one kill, each busy provider started a sandbox. Superseded by [198](../../decisions/198-providers-are-not-rehearsed.md). **Superseded:** [others](../README.md#superseded).

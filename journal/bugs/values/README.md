@@ -13,17 +13,20 @@
 - [`box_leaves_with_a_fee_unpaid`](bug-box-leaves-with-a-fee-unpaid.md) In the example, a box left with a fee unpaid.
 - [`bulk_delete_overruns`](bug-bulk-delete-overruns.md) A turn that deleted many large items overran.
 - [`bytes_field_lets_a_vast_number_through`](bug-bytes-field-lets-a-vast-number-through.md) A field of bytes let a vast number through.
+- [`changed_default_changes_sleeping_actors`](bug-changed-default-changes-sleeping-actors.md) A changed default changed sleeping actors.
 - [`changed_methods_misread_their_form`](bug-changed-methods-misread-their-form.md) A release with changed ByMethods methods read 0 for 900.
 - [`client_reads_zero_behind_methods`](bug-client-reads-zero-behind-methods.md) A Go client read 0 for a moved field of a ByMethods type or an embedded struct.
 - [`client_reads_zero_for_a_field_inside_a_marshaler`](bug-client-reads-zero-for-a-field-inside-a-marshaler.md) A client read 0 for a renamed field inside a marshaler.
 - [`client_reads_zero_for_a_field_moved_out_of_a_struct`](bug-client-reads-zero-for-a-field-moved-out-of-a-struct.md) A client read 0 for a field that had moved out of an omitted struct.
 - [`convert_back_never_runs`](bug-convert-back-never-runs.md) A conversion back to the first type never ran.
 - [`convert_misses_client_body`](bug-convert-misses-client-body.md) A client's fee under an old name, inside a marshaler, was applied as zero.
+- [`dataclass_drops_an_undeclared_attribute`](bug-dataclass-drops-an-undeclared-attribute.md) A slip in a dataclass's field was acknowledged and dropped.
 - [`decimal_comma_column_loses_its_thousands`](bug-decimal-comma-column-loses-its-thousands.md) One column was read with both decimal marks.
 - [`decimal_loses_its_last_zeros`](bug-decimal-loses-its-last-zeros.md) A decimal loses its last zeros.
 - [`derived_member_fails_a_newer_client`](bug-derived-member-fails-a-newer-client.md) A newer Go client could not read a state whose marshaler adds a member.
 - [`dev_announces_a_removed_node`](bug-dev-announces-a-removed-node.md) `dev` announced a removed node.
 - [`digest_spells_out_a_vast_decimal`](bug-digest-spells-out-a-vast-decimal.md) A body of a few bytes made its node write out a vast decimal.
+- [`dropped_name_erases_a_later_field`](bug-dropped-name-erases-a-later-field.md) A field whose name was once dropped was erased by the release before.
 - [`embedded_pointer_sets_an_omitted_zero`](bug-embedded-pointer-sets-an-omitted-zero.md) An omitted zero behind an embedded pointer became a given one.
 - [`embedded_type_is_never_loaded`](bug-embedded-type-is-never-loaded.md) An embedded type's Loaded was not called.
 - [`empty_cell_is_read_as_an_old_form`](bug-empty-cell-is-read-as-an-old-form.md) An empty cell made a row pass for an earlier form.
@@ -41,8 +44,10 @@
 - [`flight_number_is_a_vast_number`](bug-flight-number-is-a-vast-number.md) A flight's number was refused as a vast number.
 - [`fold_beside_a_retyped_enum_is_admitted`](bug-fold-beside-a-retyped-enum-is-admitted.md) A fold was admitted if it also retyped an enum.
 - [`foreign_store_tag_loses_a_field`](bug-foreign-store-tag-loses-a-field.md) Another library's tag made the upgrade drop a field.
+- [`forget_overlooks_carried_values`](bug-forget-overlooks-carried-values.md) `schema forget` did not count the values that carry a schema's field.
 - [`gate_misses_a_converted_number`](bug-gate-misses-a-converted-number.md) The gate missed a Convert that multiplied by another field.
 - [`gate_misses_an_omitted_zero`](bug-gate-misses-an-omitted-zero.md) The gate admits a release that takes an omitted 0 of version 11 for a given one.
+- [`gos_zero_becomes_a_workers_default`](bug-gos-zero-becomes-a-workers-default.md) Go mailed 0, and a worker saved its own default.
 - [`id_from_needs_a_field`](bug-id-from-needs-a-field.md) IDFrom needed a field after all, and the import hid the id.
 - [`ids_of_4401034_outlive_an_end`](bug-ids-of-4401034-outlive-an-end.md) Ids from cluster version 2 outlived KeepIDsAfterEnd.
 - [`ignored_field_gets_an_event_refused`](bug-ignored-field-gets-an-event-refused.md) Ignored field gets an event refused.
@@ -62,6 +67,7 @@
 - [`message_of_two_types`](bug-message-of-two-types.md) A Go type that two actor types registered was sent under the wrong name.
 - [`misspelt_field_is_applied`](bug-misspelt-field-is-applied.md) A misspelt field got 200, and was applied as zero.
 - [`misspelt_rename_imports_zeros`](bug-misspelt-rename-imports-zeros.md) A misspelt --rename imported zeros.
+- [`model_serializer_turns_off_every_check`](bug-model-serializer-turns-off-every-check.md) A model's serializer hid its fields from every check.
 - [`named_zero_stops_actors_at_the_upgrade`](bug-named-zero-stops-actors-at-the-upgrade.md) An enum whose 0 had been named "unspecified" stopped actors at the upgrade.
 - [`null_in_embedded_or_omitted_struct_is_applied`](bug-null-in-embedded-or-omitted-struct-is-applied.md) A null in an embedded or omitted struct was applied as zero.
 - [`old_addresses_fail_every_turn`](bug-old-addresses-fail-every-turn.md) After the upgrade, an unchanged program could add no address.
@@ -84,6 +90,10 @@
 - [`overrun_job_is_written_twice`](bug-overrun-job-is-written-twice.md) Two goroutines wrote whether an overrun job was slow.
 - [`parked_answer_loses_to_timeout`](bug-parked-answer-loses-to-timeout.md) An answer that came in time lost to its time-out.
 - [`probes_repeat_a_slow_number`](bug-probes-repeat-a-slow-number.md) The checks of a body read a slow number thousands of times.
+- [`python_any_rounds_numbers`](bug-python-any-rounds-numbers.md) Any JSON in Python rounded its numbers.
+- [`python_cuts_a_times_nanoseconds`](bug-python-cuts-a-times-nanoseconds.md) Python cut a time's nanoseconds.
+- [`python_equality_hides_lost_fields`](bug-python-equality-hides-lost-fields.md) A model's own equality passed for proof that it was saved whole.
+- [`python_index_changes_the_state`](bug-python-index-changes-the-state.md) An index's sort() was saved.
 - [`quoted_null_is_applied_as_zero`](bug-quoted-null-is-applied-as-zero.md) "null" in a field with the option string was applied as zero.
 - [`raw_json_counts_against_the_limit`](bug-raw-json-counts-against-the-limit.md) Indented raw JSON counted for more than it was.
 - [`releases_with_one_schema_are_confused`](bug-releases-with-one-schema-are-confused.md) Two releases with one schema are taken for each other.
@@ -94,6 +104,8 @@
 - [`retry_of_retired_message_says_not_applied`](bug-retry-of-retired-message-says-not-applied.md) The retry of an applied message got 404 after a release.
 - [`retyped_decimal_says_id_reused`](bug-retyped-decimal-says-id-reused.md) A redelivery got id_reused after a decimal was retyped.
 - [`retyped_word_passes_every_check`](bug-retyped-word-passes-every-check.md) A retyped word passed every check.
+- [`rollback_to_a_set_drops_repeats`](bug-rollback-to-a-set-drops-repeats.md) A rollback from a list to a set dropped repeats.
+- [`rollback_turns_minus_zero_into_zero`](bug-rollback-turns-minus-zero-into-zero.md) A rollback turned a new field's -0 into 0.
 - [`salvage_keeps_actors_without_their_schema`](bug-salvage-keeps-actors-without-their-schema.md) A salvage kept new actors whose values had lost their schema.
 - [`schema_check_skips_sealed_values`](bug-schema-check-skips-sealed-values.md) The check of a rollback called safe what it had not read.
 - [`settings_are_misread`](bug-settings-are-misread.md) Settings as people type them were taken for something else.
@@ -118,6 +130,7 @@
 - [`unset_enum_is_saved_and_never_shown`](bug-unset-enum-is-saved-and-never-shown.md) A state was saved that no reader could be given.
 - [`upgrade_sets_an_omitted_field`](bug-upgrade-sets-an-omitted-field.md) A save turned an unset value into an empty one.
 - [`upgrade_stops_an_actor_by_a_map_key`](bug-upgrade-stops-an-actor-by-a-map-key.md) A map's key stopped its actor from saving.
+- [`upgrade_strands_a_set_with_repeats`](bug-upgrade-strands-a-set-with-repeats.md) The upgrade stranded a set that was stored with repeats.
 - [`urgent_job_makes_a_queue_overrun`](bug-urgent-job-makes-a-queue-overrun.md) One job at the front made a queue's turns overrun again.
 - [`value_from_before_a_fold_is_refused`](bug-value-from-before-a-fold-is-refused.md) After the upgrade, a value from before a folded field is refused.
 - [`vast_number_inside_a_text`](bug-vast-number-inside-a-text.md) A number inside a text ended every node, and a checksum was refused as one.
