@@ -21,7 +21,8 @@ import (
 )
 
 const redoCaveats = `They come out of order, after all that their actors have applied since.
-An event that was sent again under another id, and not as a dead letter, would be applied twice: leave it out with --except.
+An event that was sent again under another id would be applied twice: leave it out with --except.
+A dead letter needs none, unless a connector of 0.1.0 or earlier took it under a new id.
 Turns that have outlived the retention are gone, and are not counted here.`
 
 // redoAtOnce is how many actors have a redo under way.

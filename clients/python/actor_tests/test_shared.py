@@ -189,8 +189,6 @@ def add_release(name: str, base: type[BaseModel] = BaseModel, **fields: Any) -> 
 
 add_release("set", Tidy, fees=(set[int], set()))
 add_release("list", Tidy, fees=(list[int], []))
-add_release("plain_set", fees=(set[int], set()))
-add_release("plain_list", fees=(list[int], []))
 add_release("euros", owed=(int, 0), currency=(str, "EUR"))
 add_release("dollars", owed=(int, 0), currency=(str, "USD"))
 add_release("tidy", Tidy, owed=(int, 0))
@@ -270,20 +268,6 @@ def take(w: kh.World, types: dict[str, kh.Actor[Any]], step: dict[str, Any]) -> 
 
 
 class Shared(TestCase):
-    def test_a_set_may_become_a_list_but_no_list_a_set(self) -> None:
-        """TypeScript has no sets. A value with repeats, which no set can load, has no other way out."""
-        with kh.World(jar) as w:
-            types: dict[str, kh.Actor[Any]] = {"jar": jar}
-            take(w, types, {"deploy": "plain_set"})
-            take(w, types, {"deploy": "plain_list"})
-            take(w, types, {"send": "tab/a/keep_plain_list", "body": '{"fees": [500, 500]}'})
-            self.assertEqual(take(w, types, {"read": "tab/a"}), {"fees": [500, 500]})
-        with kh.World(jar) as w:
-            types = {"jar": jar}
-            take(w, types, {"deploy": "plain_list"})
-            with self.assertRaisesRegex(ERRORS["rejected"], "has been read as a list"):
-                take(w, types, {"deploy": "plain_set"})
-
     def test_the_shared_cases(self) -> None:
         cases = json.loads((Path(__file__).parents[2] / "testdata/actor_cases.json").read_text())
         for name, steps in cases.items():

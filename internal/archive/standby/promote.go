@@ -29,13 +29,13 @@ func (a *Agent) Promote(ctx context.Context, asked api.Promote) (api.CutTimes, e
 	if err != nil {
 		return api.CutTimes{}, asProblem(unusable{err})
 	}
-	p := promotion{watcher: a.watcher, survey: a.survey, table: t, asked: asked, there: archive.In(store)}
+	p := promotion{watcher: a.watcher, survey: a.survey, table: t, asked: asked, store: store, there: archive.In(store)}
 	sealed, err := p.seal(ctx)
 	if err == nil {
 		err = p.checkRepeat(ctx, sealed)
 	}
 	if err == nil && sealed.Seal.AwaitsStop && asked.PrimaryIsDown && t.StandsBy() {
-		err = p.there.NoteStopped(ctx, t.Cluster.String())
+		err = p.beside(sealed).NoteStopped(ctx, t.Cluster.String())
 	}
 	if err != nil {
 		return api.CutTimes{}, asProblem(err)

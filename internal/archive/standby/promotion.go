@@ -11,6 +11,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/wake"
 	"github.com/keelhaul/keelhaul/internal/cluster/placement"
+	"github.com/keelhaul/keelhaul/internal/storage/objects"
 )
 
 const (
@@ -31,7 +32,8 @@ type promotion struct {
 	survey func(context.Context, question) survey
 	table  *placement.Table
 	asked  api.Promote
-	there  *archive.Archive
+	store  objects.Store
+	there  *archive.Archive // in that store, for reading
 
 	began     time.Time
 	last      *archive.Record // the newest
@@ -97,7 +99,7 @@ func (p *promotion) try(ctx context.Context, tail *archive.Tail) (*archive.Recor
 		return nil, awaitedf("the archive to have had no new record for %v", quietFor)
 	}
 	if !p.pinned {
-		if err := p.there.Pin(ctx, p.cut, p.Now()); err != nil {
+		if err := p.beside(last).Pin(ctx, p.cut, p.Now()); err != nil {
 			return nil, err
 		}
 		p.pinned = true
@@ -106,7 +108,13 @@ func (p *promotion) try(ctx context.Context, tail *archive.Tail) (*archive.Recor
 		Successor: p.table.Cluster, Cut: p.cut.Cut, ReleaseCalls: p.asked.ReleaseCalls,
 		AwaitsStop: !p.asked.PrimaryIsDown,
 	}, p.Now())
-	return sealed, p.there.Append(ctx, sealed)
+	return sealed, p.beside(last).Append(ctx, sealed)
+}
+
+// beside returns the archive for writes, which fail unless they are made where a record's writer saw its mark. A seal
+// beneath a lost mount would open this cluster, and never reach the primary.
+func (p *promotion) beside(r *archive.Record) *archive.Archive {
+	return archive.In(archive.Marked(p.store, r.Mark))
 }
 
 func (p *promotion) chooseCut(ctx context.Context) (err error) {

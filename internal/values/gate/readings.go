@@ -35,12 +35,13 @@ func withReadings(recorded, own Entry) (_ Entry, changed bool) {
 	return recorded, changed
 }
 
-// otherReadings lists the paths that a release reads otherwise than is recorded. A set may become a list,
-// which drops nothing: that is the way out for a value with repeats, which no set can load.
+// otherReadings lists the paths that a release reads otherwise than is recorded. A migration may read a set as a
+// list, which drops nothing: that is the way out for a value with repeats, which no set can load.
 func otherReadings(recorded, own Entry) (misfits []values.Misfit) {
 	now := own.readingsOf(recorded)
 	for _, path := range slices.Sorted(maps.Keys(now)) {
-		if was, known := recorded.Readings[path]; known && was != now[path] && now[path] != app.ReadAsList {
+		migratesList := own.ReadOnly && now[path] == app.ReadAsList
+		if was, known := recorded.Readings[path]; known && was != now[path] && !migratesList {
 			misfits = append(misfits, values.Misfit{Path: path, Refused: true, Why: fmt.Sprintf(
 				"has been read as %s, and this release would read it as %s: keep it as it was, or convert", was, now[path],
 			)})

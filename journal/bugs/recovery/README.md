@@ -112,6 +112,7 @@
 - [`rival_life_passes_by_chance`](bug-rival-life-passes-by-chance.md) Chance decided whether an old copy was caught.
 - [`running_copy_diverges`](bug-running-copy-diverges.md) A running copy went on among the originals with another history.
 - [`scan_for_losses_deadlocks_a_node`](bug-scan-for-losses-deadlocks-a-node.md) The scan for losses deadlocked a node.
+- [`seal_lands_beside_a_lost_mount`](bug-seal-lands-beside-a-lost-mount.md) A promotion wrote its seal beneath a lost mount.
 - [`second_bad_block_empties_actors`](bug-second-bad-block-empties-actors.md) A recovery lost more than its plan said.
 - [`second_node_dies_as_it_joins`](bug-second-node-dies-as-it-joins.md) A cluster of one stops if its second node dies as it joins.
 - [`second_vouch_is_convicted`](bug-second-vouch-is-convicted.md) A returning node convicts disks that were vouched for a second time.

@@ -8,8 +8,10 @@
 
 **The cause.** Two fixes together. The load refuses to drop a repeat, and the gate recorded "a set" as the first reading of values that had been written as lists.
 
-**The fix.** The gate admits a list wherever a set was recorded, since that reading drops nothing. The other way is still refused.
+**The fix.** A migration's old model may have a list where a set was recorded, since that reading drops nothing.
 
-**The test.** `test_a_set_may_become_a_list_but_no_list_a_set`, in the Python library's tests.
+**What failed.** The first fix admitted any release with a list. A test refused that, rightly: a rollback, or an old host during the deploy, would then reorder the new lists.
 
-**The cost.** After such a change the record still says "a set", so a rollback is admitted. It cannot drop a repeat, but may reorder the list.
+**The test.** `test_only_a_migration_may_read_a_set_as_a_list`, in the Python library's tests.
+
+**The cost.** Such an actor waits from the upgrade until that migration is deployed.
