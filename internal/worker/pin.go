@@ -50,6 +50,9 @@ func (p *Pinned) Launch(context.Context) (Process, error) {
 	if err == nil {
 		_, err = io.Copy(io.NewOffsetWriter(pin, 0), io.NewSectionReader(p.pin, 0, math.MaxInt64))
 	}
+	if err == nil {
+		err = pin.Chmod(0o644) // Python opens it anew, maybe as another user. It has no name by which others could.
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -11,7 +11,7 @@ Files keep their paths, so `__file__`, tracebacks and data files work as before.
 
 | | Python | Node.js |
 | --- | --- | --- |
-| The list | `sys.modules`, but for the standard library | The debugger's scripts, and the cache of `require` |
+| The list | `sys.modules` and the sources run by their paths, but for the standard library | The debugger's scripts, and the cache of `require` |
 | Later imports | The syntax trees of the program's own files | Relative names in the program's own files |
 | Runs first by | `sitecustomize`, in a zip at `/dev/fd/7` | `--import` of a `data:` URL |
 | Serves | A finder, the loader of sources, and a hook of paths for the script | The hooks of both loaders, and only if a file has changed or is imported later |
@@ -28,7 +28,7 @@ The interpreter is left out of the name, or a security update of Python would le
 ## What is left
 
 - Native modules, and those with a loader of their own, are hashed and not pinned. If one changes, the node starts no more workers until it is restarted.
-- So it is under `python -I`, and for what Node.js loads by `--require`.
+- So it is under `python -I`, and for what Node.js loads by `--require`, or imports in an ES module that was required.
 - If the command sets `PYTHONPATH` or `NODE_OPTIONS` anew, a worker that finds that it has loaded other code starts again with the pin in front. That needs the new files to load as far as `serve`.
-- Data files are neither hashed nor pinned. Nor is what is first imported after the start by a computed name, or by a library.
+- Data files are neither hashed nor pinned. Nor is what is first imported after the start by a computed name, or by a library, or in a thread of Node.js.
 - Not tried: macOS.

@@ -184,6 +184,53 @@ func TestANodeRunsItsOwnReleaseUntilItRestarts(t *testing.T) {
 	}
 }
 
+func TestWhatAProgramDoesAsItLoadsKeepsItsRelease(t *testing.T) {
+	inPython := func(name, before, rates string) program {
+		p := programs[0]
+		p.name, p.texts[0] = name, before+strings.Replace(pythonApp, "import rates", rates, 1)
+		return p
+	}
+	const byPath = `
+import importlib.util
+spec = importlib.util.spec_from_file_location("rates", "rates.py")
+rates = importlib.util.module_from_spec(spec)
+spec.loader.exec_module(rates)`
+	stack, thread := programs[0], programs[2]
+	stack.name = "reads its stack"
+	stack.texts[0] = strings.Replace(pythonApp, "    t.call(", "    import inspect; inspect.stack()\n    t.call(", 1)
+	thread.name = "starts a thread"
+	thread.texts[0] = `import { Worker } from "node:worker_threads"; import { once } from "node:events";
+		await once(new Worker(new URL("./rates.mjs", import.meta.url)), "exit");` + thread.texts[0]
+	for _, p := range []program{
+		stack, thread,
+		inPython("loads by path", "", byPath),
+		inPython("loads by path ahead of the library", byPath, ""),
+		inPython("runs a path", "", `import runpy, types; rates = types.SimpleNamespace(**runpy.run_path("rates.py"))`),
+		inPython("lists its modules", "", `import pkgutil, rates
+for found in pkgutil.iter_modules(["extras"]): __import__("extras." + found.name)`),
+		inPython("generates a module", "", `import os, rates, sys, tempfile
+sys.path.append(tempfile.mkdtemp(dir=os.getcwd()))
+name = os.path.basename(sys.path[-1]) + "_rules"
+with open(f"{sys.path[-1]}/{name}.py", "w") as file: file.write(f"NAME = {name!r}")
+__import__(name)`),
+		inPython("may run as another user", "", `import os, rates
+assert os.fstat(7).st_size == 0 or os.fstat(7).st_mode & 0o004`),
+	} {
+		t.Run(p.name, func(t *testing.T) {
+			t.Parallel()
+			dir, env := p.install(t)
+			p.write(t, dir, [3]string{})
+			m := startNode(t, fmt.Sprintf("cd '%s' && %s", dir, p.command), env)
+			p.write(t, dir, [3]string{"10", "10", "10"})
+			must.Do(t, os.WriteFile(filepath.Join(dir, "extras/added.py"), nil, 0o600))
+			m.replaceWorkers()
+			if cents := m.buy("replaced"); cents != "5" {
+				t.Errorf("it charged %q cents, and its release charges 5", cents)
+			}
+		})
+	}
+}
+
 func TestACommandThatSetsThePinsVariableStillRunsItsOwnRelease(t *testing.T) {
 	for _, p := range programs[1:3] {
 		t.Run(p.name, func(t *testing.T) {
@@ -209,7 +256,13 @@ spec = importlib.util.spec_from_loader("rates", Own("rates", "rates.py"))
 sys.modules["rates"] = importlib.util.module_from_spec(spec)
 spec.loader.exec_module(sys.modules["rates"])` + pythonApp
 	preloaded.command = "node --require ./rates.json app.cjs"
-	for _, p := range []program{ownLoader, preloaded} {
+	required := programs[3]
+	required.name, required.files[1], required.files[2] = "required ES modules", "rates.mjs", "prices.mjs"
+	required.texts = [3]string{
+		strings.NewReplacer("rates.json", "prices.mjs", "extras/late.cjs", "prices.mjs").Replace(required.texts[0]),
+		"export const cents = PRICE;", `export { cents } from "./rates.mjs";`,
+	}
+	for _, p := range []program{ownLoader, preloaded, required} {
 		t.Run(p.name, func(t *testing.T) {
 			t.Parallel()
 			dir, env := p.install(t)

@@ -20,11 +20,22 @@ def decline(card: str) -> None:
     raise LookupError(card)
 
 
+class BrokenLoader:
+    def get_source(self, name: str) -> str:
+        raise EOFError
+
+
+sourceless = eval(
+    compile("lambda card: {}[card]", "sourceless.py", "eval"), {"__name__": "sourceless", "__loader__": BrokenLoader()}
+)
+
+
 @bank.provide()
 async def attempt(key: str, card: str) -> str:
-    thread = threading.Thread(target=decline, args=(card,))
-    thread.start()
-    thread.join()
+    for target in (sourceless, decline):
+        thread = threading.Thread(target=target, args=(card,))
+        thread.start()
+        thread.join()
     asyncio.get_running_loop().call_soon(decline, card)
     await asyncio.sleep(0)
     return ""

@@ -61,6 +61,7 @@ function checkPin(size: number, launchedMs: number): Literal {
   readSync(PIN_FILE, text, 0, size, 0);
   const pin = JSON.parse(text.toString()) as Pin;
   const served = (globalThis as Record<symbol, Map<string, string> | undefined>)[Symbol.for(IN_FORCE)];
+  if (served) forgetUnserved(served, launchedMs);
   const files = new Set([...loadedFiles(served), ...pin.late.filter((file) => served?.has(file) || isFile(file))]);
   const extra = [...files].filter((file) => !(file in pin.digests));
   const missing = Object.keys(pin.digests).filter((file) => !files.has(file));
@@ -75,6 +76,26 @@ function checkPin(size: number, launchedMs: number): Literal {
   const needsPin = pin.late.length > 0 || code.json !== codeOf(Object.values(pin.digests)).json;
   if (needsPin && !served && process.env._KEELHAUL_WORKER === "1") startAgain();
   return code;
+}
+
+/** What a required ES module imports passes no hook. A text that is neither the pin's nor the disk's is a compiler's. */
+function forgetUnserved(served: Map<string, string>, launchedMs: number): void {
+  const modules = new Map<string, string>();
+  const session = new Session();
+  session.connect();
+  session.on("Debugger.scriptParsed", ({ params: { url, isModule, scriptId } }) => {
+    if (isModule && url.startsWith("file:///")) modules.set(scriptId, fileURLToPath(url));
+  });
+  session.post("Debugger.enable");
+  for (const [scriptId, file] of modules) {
+    if (!served.has(file) || !isFile(file)) continue;
+    session.post("Debugger.getScriptSource", { scriptId }, (_, answer) => {
+      const loaded = answer.scriptSource.trim();
+      if (loaded === served.get(file)?.trim()) return;
+      if (loaded === readFileSync(file, "utf8").trim() || !digestAsLoaded(file, launchedMs)) served.delete(file);
+    });
+  }
+  session.disconnect();
 }
 
 /** Is for a command that has set NODE_OPTIONS anew. A child does the work, since Node.js 20 has no exec. */

@@ -64,12 +64,16 @@ export const PRELOAD = `(pin, fs, Module, path, { pathToFileURL }) => {
   globalThis[Symbol.for("${IN_FORCE}")] = sources;
 }`;
 
+/** Each thread that the program starts runs this too. */
 const START = `// keelhaul
 import fs from "node:fs"; import Module from "node:module"; import path from "node:path"; import url from "node:url";
-const text = Buffer.alloc(fs.fstatSync(${PIN_FILE}).size);
-fs.readSync(${PIN_FILE}, text, 0, text.length, 0);
-const pin = JSON.parse(text);
-(0, eval)(pin.preload)(pin, fs, Module, path, url);`;
+import { isMainThread } from "node:worker_threads";
+if (isMainThread) {
+  const text = Buffer.alloc(fs.fstatSync(${PIN_FILE}).size);
+  fs.readSync(${PIN_FILE}, text, 0, text.length, 0);
+  const pin = JSON.parse(text);
+  (0, eval)(pin.preload)(pin, fs, Module, path, url);
+}`;
 
 /** What the node puts into each later worker's environment. */
 export const PIN_VARIABLE = {

@@ -6,6 +6,7 @@ A node's first worker writes those into the pin, which the node gives to all lat
 from __future__ import annotations
 
 import ast
+import gc
 import hashlib
 import inspect
 import marshal
@@ -14,9 +15,10 @@ import sys
 import time
 from collections.abc import Iterator
 from dataclasses import dataclass
-from importlib.machinery import ModuleSpec, SourceFileLoader
+from importlib.machinery import FileFinder, ModuleSpec, SourceFileLoader
 from importlib.util import resolve_name
 from pathlib import Path
+from types import ModuleType
 from typing import Any
 
 from . import _pinned
@@ -26,6 +28,27 @@ WORKER = "_KEELHAUL_WORKER"
 """The node sets it to 1."""
 
 _STANDARD = os.path.dirname(os.__file__) + os.sep
+
+_BY_PATH = "/"
+"""Begins the name that the pin gives to a source which has been run, and is not in ``sys.modules``."""
+
+_executed: set[str] = set()
+
+
+def _note_executed(event: str, arguments: tuple[Any, ...]) -> None:
+    if event == "exec":
+        _executed.add(getattr(arguments[0], "co_filename", ""))
+
+
+def _is_first_worker() -> bool:
+    try:
+        return WORKER in os.environ and os.fstat(_pinned.DESCRIPTOR).st_size == 0
+    except OSError:  # in a process that the program has started
+        return False
+
+
+if _is_first_worker():  # Such a hook stays for good, and slows all down. But this worker takes no steps.
+    sys.addaudithook(_note_executed)
 
 
 @dataclass(frozen=True)
@@ -52,7 +75,7 @@ class _Module:
 def identify(own: set[str]) -> dict[str, Any]:
     """Gives the hello's fields. ``own`` has the names of the modules that declare actors, wherever they lie."""
     try:
-        if os.fstat(_pinned.DESCRIPTOR).st_size == 0:
+        if _is_first_worker():
             return _write_pin({name.partition(".")[0] for name in [*own, __name__]})
         return {"code": _check_pin()}
     finally:
@@ -63,6 +86,7 @@ def _write_pin(own: set[str]) -> dict[str, Any]:
     import zipfile
 
     modules = _loaded()
+    modules |= _run_by_path({os.path.abspath(module.path) for module in modules.values()})
     contents: dict[str, bytes] = {}
     while unread := modules.keys() - contents.keys():
         for name in unread:
@@ -73,12 +97,15 @@ def _write_pin(own: set[str]) -> dict[str, Any]:
                     if other.partition(".")[0] in own or not (found.installed or found.standard):
                         modules.setdefault(other, found)
     digests = {name: hashlib.sha256(content).digest() for name, content in contents.items()}
+    generated = {name for name, module in modules.items() if _written_since_launch(module.path)}
     fields = {
         "code": _code_of(digests),
         "command": sys.orig_argv[1:],
         "first_folder": os.path.dirname(os.path.realpath(modules["__main__"].path)) if "__main__" in modules else "",
         "paths": {name: module.path for name, module in modules.items()},
         "digests": digests,
+        "generated": generated,
+        "listings": _listings({os.path.dirname(modules[name].path) for name in generated}),
         "sources": {m.path: contents[name] for name, m in modules.items() if type(m.loader) is SourceFileLoader},
     }
     with open(_pinned.DESCRIPTOR, "r+b", closefd=False) as file:
@@ -96,8 +123,14 @@ def _check_pin() -> int:
     else:
         pin = Pin()
         pin.enforce()  # for what is imported later
-    digests = dict(pin.digests)
-    for name, module in _loaded().items():
+    pin.listings.clear()  # they are for the program's loading
+    digests, modules = dict(pin.digests), _loaded()
+    if pin.generated - modules.keys():  # so the program generates its modules under fresh names
+        modules = {name: m for name, m in modules.items() if name in digests or not _written_since_launch(m.path)}
+    for name, path in pin.paths.items():
+        if name.startswith(_BY_PATH) and name not in pin.generated:
+            modules[name] = _Module(path, None)
+    for name, module in modules.items():
         # A library's threads may be further with their imports than they were in the first worker.
         if module.path not in pin.served and (name in digests or not module.installed):
             digests[name] = _digest_as_loaded(module)
@@ -115,8 +148,15 @@ def _start_again() -> None:
 def _digest_as_loaded(module: _Module) -> bytes:
     """Is empty for a file that has been written since the launch, of which nobody knows what was loaded."""
     digest = hashlib.sha256(module.read()).digest()
-    launched = os.fstat(_pinned.DESCRIPTOR).st_ctime
-    return b"" if os.path.isfile(module.path) and launched < os.stat(module.path).st_ctime <= time.time() else digest
+    return b"" if os.path.isfile(module.path) and _written_since_launch(module.path) else digest
+
+
+def _written_since_launch(path: str) -> bool:
+    """A file that has been deleted counts too."""
+    try:
+        return os.fstat(_pinned.DESCRIPTOR).st_ctime < os.stat(path).st_ctime <= time.time()
+    except OSError as error:
+        return isinstance(error, FileNotFoundError)
 
 
 def _code_of(digests: dict[str, bytes]) -> int:
@@ -133,6 +173,25 @@ def _loaded() -> dict[str, _Module]:
         if isinstance(path, str) and name not in ("sitecustomize", _pinned.NAME, "__mp_main__"):
             modules[spec.name if isinstance(spec, ModuleSpec) else name] = _Module(path, loader)
     return {name: module for name, module in modules.items() if not module.standard}
+
+
+def _run_by_path(known: set[str]) -> dict[str, _Module]:
+    """Of what ran before this library was imported, only the modules that still exist can be found."""
+    alive = [inspect.getattr_static(each, "__file__", None) for each in gc.get_objects() if type(each) is ModuleType]
+    paths = {os.path.abspath(path) for path in [*_executed, *alive] if isinstance(path, str) and path.endswith(".py")}
+    found = [_Module(path, SourceFileLoader("", path)) for path in sorted(paths - known) if os.path.isfile(path)]
+    own = [module for module in found if not (module.installed or module.standard)]
+    return {f"{_BY_PATH}{number}": module for number, module in enumerate(own)}
+
+
+def _listings(changing: set[str]) -> dict[str, list[tuple[str, bool]]]:
+    """Is for a program that finds its modules with ``pkgutil``."""
+    if "pkgutil" not in sys.modules:
+        return {}
+    finders = [finder for finder in list(sys.path_importer_cache.values()) if isinstance(finder, FileFinder)]
+    folders = {finder.path: _Module(finder.path + os.sep, finder) for finder in finders if finder.path not in changing}
+    lister = sys.modules["pkgutil"].iter_importer_modules
+    return {path: list(lister(f.loader)) for path, f in folders.items() if not (f.installed or f.standard)}
 
 
 def _imported_by(name: str, module: _Module, source: bytes) -> Iterator[tuple[str, _Module]]:

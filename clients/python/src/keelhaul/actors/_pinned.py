@@ -6,13 +6,14 @@ little else. ``_build.py`` makes the pin, and checks that it has held.
 
 from __future__ import annotations
 
+import io
 import marshal
 import os
 import sys
-from importlib.machinery import ModuleSpec, PathFinder, SourceFileLoader
+from importlib.machinery import FileFinder, ModuleSpec, PathFinder, SourceFileLoader
 from importlib.util import module_from_spec, spec_from_file_location
 from types import CodeType
-from typing import Any, NoReturn
+from typing import IO, Any, NoReturn
 
 DESCRIPTOR = 7
 ARCHIVE = f"/dev/fd/{DESCRIPTOR}"
@@ -32,22 +33,52 @@ class Pin:
         self.digests: dict[str, bytes] = fields["digests"]
         self.sources: dict[str, bytes] = fields["sources"]
         """By their paths. Native modules and those with loaders of their own have none."""
+        self.generated: set[str] = fields["generated"]
+        """The names of the modules that were written while the first worker loaded."""
+        self.listings: dict[str, list[tuple[str, bool]]] = fields["listings"]
+        """What ``pkgutil`` found in each folder."""
         self.served: set[str] = set()
         """The paths whose pinned source has been loaded."""
 
     def enforce(self) -> None:
-        from_disk = SourceFileLoader.get_code
+        from_disk, open_on_disk = SourceFileLoader.get_code, io.open_code
 
         def get_code(loader: SourceFileLoader, name: str) -> CodeType | None:
-            path = str(loader.path)
+            path = self._as_pinned(str(loader.path))
             if path not in self.sources:
                 return from_disk(loader, name)
             code = from_disk(loader, name) if self._unchanged(path) else None  # for the sake of its cached bytecode
             self.served.add(path)
             return code if code and self._unchanged(path) else loader.source_to_code(self.sources[path], path)
 
+        def open_code(path: str) -> IO[bytes]:  # for runpy
+            pinned = self._as_pinned(path)
+            if pinned not in self.sources:
+                return open_on_disk(path)
+            self.served.add(pinned)
+            return io.BytesIO(self.sources[pinned])
+
         setattr(SourceFileLoader, "get_code", get_code)
+        setattr(io, "open_code", open_code)
         sys.meta_path.insert(sys.meta_path.index(PathFinder), self)
+        if self.listings:
+            self._list_as_pinned()
+
+    def _list_as_pinned(self) -> None:
+        import pkgutil
+
+        lister: Any = getattr(pkgutil, "iter_importer_modules")
+        on_disk = lister.dispatch(FileFinder)
+
+        def modules_in(finder: FileFinder, prefix: str = "") -> Any:
+            if finder.path not in self.listings:
+                return on_disk(finder, prefix)
+            return [(prefix + name, is_package) for name, is_package in self.listings[finder.path]]
+
+        lister.register(FileFinder, modules_in)
+
+    def _as_pinned(self, path: str) -> str:
+        return path if path in self.sources else os.path.abspath(path)
 
     def find_spec(self, name: str, *_: Any) -> ModuleSpec | None:
         """Finds a module where it was, even if it has been moved or deleted."""
@@ -82,6 +113,9 @@ class Pin:
 
 def _begin() -> None:
     sys.path[:] = [folder for folder in sys.path if folder != ARCHIVE]
+    # The archive's descriptor will be another file's. Nothing may read it again, as a stack trace would for our lines.
+    sys.path_importer_cache.pop(ARCHIVE, None)
+    globals().update(__loader__=None, __spec__=None)
     pin = Pin()
     if pin.command == sys.orig_argv[1:]:  # and this is no launcher that is written in Python
         os.environ["PYTHONPATH"] = os.pathsep.join(

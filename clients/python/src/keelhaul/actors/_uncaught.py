@@ -25,5 +25,8 @@ def report_in_loop(_: Any, context: dict[str, Any]) -> None:
 
 
 def report(error: BaseException | None) -> None:
-    stack = "".join(traceback.format_tb(error.__traceback__ if error else None))
+    try:
+        stack = "".join(traceback.format_tb(error.__traceback__ if error else None))
+    except BaseException:  # from a module's loader. If a hook fails, Python prints the text.
+        stack = ""
     print(f"keelhaul: an uncaught {type(error).__name__}, whose text is not logged\n{stack}", end="", file=sys.stderr)
