@@ -256,6 +256,27 @@ func TestDisksThatMissedTheStandbyStopAtItsSeal(t *testing.T) {
 	}
 }
 
+func TestAPrimaryThatCutsRarelyIsNotTakenForDown(t *testing.T) {
+	for _, every := range []time.Duration{30 * time.Second, 10 * time.Minute} {
+		t.Run(every.String(), func(t *testing.T) {
+			tell(t, nil, func(s *story) {
+				s.start()
+				w := s.standby(1, 0, nil)
+				s.start(fmt.Sprintf(`"cut_every_ms": %d`, every.Milliseconds()))
+				s.charge(15 * time.Second)
+				status, answer := http.StatusServiceUnavailable, ""
+				for end := time.Now().Add(3 * time.Minute); status == http.StatusServiceUnavailable && time.Now().Before(end); {
+					status, answer = w.ask(http.MethodPost, promotePath, "", awaitPrimary)
+				}
+				if status != http.StatusConflict || !strings.Contains(answer, "still writes") {
+					s.t.Fatalf("the promotion has got %d: %s", status, answer)
+				}
+				s.charge(time.Second)
+			})
+		})
+	}
+}
+
 func TestARecoveryAsksTheArchive(t *testing.T) {
 	for code, c := range map[string]struct{ behind, unread bool }{
 		"":                  {},

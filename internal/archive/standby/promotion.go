@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// quietFor is how long the archive must have had no new record, for its cluster to be taken for down.
+	// quietFor is the least time that the archive must have had no new record, for its cluster to be taken for down.
 	quietFor = 5 * time.Second
 	// lastWriteWithin is how long after a promotion's start a write of a primary that has just died may still land.
 	lastWriteWithin = 2 * time.Second
@@ -95,8 +95,8 @@ func (p *promotion) try(ctx context.Context, tail *archive.Tail) (*archive.Recor
 	}
 	if err := p.checkShards(ctx); err != nil {
 		return nil, err
-	} else if !mayRun && time.Since(p.writtenBy) < quietFor {
-		return nil, awaitedf("the archive to have had no new record for %v", quietFor)
+	} else if quiet := p.quiet(); !mayRun && time.Since(p.writtenBy) < quiet {
+		return nil, awaitedf("the archive to have had no new record for %v", quiet)
 	}
 	if !p.pinned {
 		if err := p.beside(last).Pin(ctx, p.cut, p.Now()); err != nil {
@@ -115,6 +115,15 @@ func (p *promotion) try(ctx context.Context, tail *archive.Tail) (*archive.Recor
 // beneath a lost mount would open this cluster, and never reach the primary.
 func (p *promotion) beside(r *archive.Record) *archive.Archive {
 	return archive.In(archive.Marked(p.store, r.Mark))
+}
+
+// quiet is how long the archive must have had no new record. Without the operator's word, one must be overdue.
+// A primary that runs writes by its schedule, or else to renew its lease, which its nodes begin within some seconds.
+func (p *promotion) quiet() time.Duration {
+	if p.asked.PrimaryIsDown {
+		return quietFor
+	}
+	return min(p.last.Schedule.CutEvery(), archive.RenewAfter+quietFor) + quietFor
 }
 
 func (p *promotion) chooseCut(ctx context.Context) (err error) {
