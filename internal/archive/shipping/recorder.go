@@ -107,7 +107,11 @@ func (r *recorder) round(ctx context.Context, settings api.Archiving) (trouble s
 	}
 	table, began := r.Table(), time.Now()
 	isNew := !r.writer.is(table.History)
-	a, err := r.resume(ctx, settings)
+	patience := storeTimeout
+	if isNew {
+		patience = r.newcomer.patience(began)
+	}
+	a, err := r.resume(ctx, settings, patience)
 	if _, later := errors.AsType[laterHistory](err); later && isNew {
 		err = diverged{err}
 	} else if sealed, found := errors.AsType[handedOver](err); found && !settings.Followed {
@@ -205,8 +209,9 @@ func (r *recorder) heedStandby(ctx context.Context, a *archive.Archive, settings
 }
 
 // resume finds the newest record, unless it is known.
-func (r *recorder) resume(ctx context.Context, settings api.Archiving) (a *archive.Archive, err error) {
-	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+func (r *recorder) resume(ctx context.Context, settings api.Archiving,
+	patience time.Duration) (a *archive.Archive, err error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	if r.last != nil {
 		a = r.place.at(settings)

@@ -79,6 +79,12 @@ type newcomer struct {
 // failed is told of a look at the archive that has.
 func (n *newcomer) failed(began time.Time) { n.failingSince = cmp.Or(n.failingSince, began) }
 
+// patience bounds a look. The yield after an outage begins only when one succeeds, so one that hangs is given up
+// early. It grows with the time for which looks have failed, since the store may only be slow.
+func (n *newcomer) patience(now time.Time) time.Duration {
+	return min(leastOutage+now.Sub(cmp.Or(n.failingSince, now))/2, storeTimeout)
+}
+
 var errYielding = errors.New("the cluster has just started or been recovered, and first makes sure that no other " +
 	"copy of it writes there")
 
