@@ -128,7 +128,11 @@ func TestRecordThatTwoSourcesRefusedCountsOnceAfterARestore(t *testing.T) {
 	for _, source := range []string{"-in", "-out"} {
 		w.command(0, "goes on at offset 0", "resume", w.name+source, "oldest")
 	}
-	w.settled(3, "in", "out")
+	asked := w.settled(3, "in", "in", "out", "out")
+	w.wantState("gate/north", "trucks", 1)
+	w.wantState("gate/south", "trucks", 1)
+	w.produce(withoutID(asked[1]), withoutID(asked[3]))
+	w.settled(5, "in", "in", "out", "out")
 	w.wantState("gate/north", "trucks", 1)
 	w.wantState("gate/south", "trucks", 1)
 }
@@ -200,7 +204,7 @@ func TestLetterWithARefusedIDCountsOnceAfterARestore(t *testing.T) {
 	w.produce(&kgo.Record{Key: letter.Key, Value: letter.Value, Headers: letter.Headers})
 	w.wantCommitted(3)
 	w.wantState("gate/north", "trucks", 1)
-	w.wantDead("k:refused")
+	w.wantDead("k:refused", "k:refused") // the second is the replay's
 }
 
 func TestActorGetsARecordFromEachOfTwoSources(t *testing.T) {

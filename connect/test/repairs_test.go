@@ -86,6 +86,36 @@ func (r *repairs) goBack(gates ...string) {
 	r.wantCommitted(r.records)
 }
 
+// goBackAndAnswer also puts back the letters in which that replay asks whether an event is still owed.
+func (r *repairs) goBackAndAnswer(gates ...string) {
+	before := len(r.allLetters())
+	r.goBack(gates...)
+	for _, letter := range r.allLetters()[before:] {
+		if strings.HasPrefix(header(letter, "keelhaul-reason"), "a replay has left this record out") {
+			r.putBack(letter)
+		}
+	}
+}
+
+// allLetters waits for those that have been written so far.
+func (r *repairs) allLetters() []*kgo.Record {
+	written := 0
+	for _, end := range must.Get(r.kafka.admin.ListEndOffsets(r.Context(), r.topic("dead")))[r.topic("dead")] {
+		written += int(end.Offset)
+	}
+	eventually(r, written, func() any { return len(r.dead()) })
+	return r.dead()
+}
+
+// ageLetter replaces the only letter by one as the last release wrote it.
+func (r *repairs) ageLetter() *kgo.Record {
+	old := asOf(r.letter(0))
+	r.emptyLetters()
+	old.Topic = r.topic("dead")
+	must.Do(r, r.kafka.client.ProduceSync(r.Context(), old).FirstErr())
+	return old
+}
+
 func withEachKindOfID(t *testing.T, story func(*repairs)) {
 	t.Parallel()
 	for name, byHeader := range map[string]bool{"ids by place": false, "ids by header": true} {
@@ -148,7 +178,7 @@ func TestBooksBalanceAfterDrawnRefusalsRepairsAndRestores(t *testing.T) {
 			case draw < 18:
 				r.takeBackup()
 			default:
-				r.goBack(gate(), gate())
+				r.goBackAndAnswer(gate(), gate())
 			}
 		}
 		for at := range trucks {
@@ -163,7 +193,7 @@ func TestBooksBalanceAfterDrawnRefusalsRepairsAndRestores(t *testing.T) {
 
 // asOf gives a letter only the headers that an earlier release wrote.
 func asOf(letter *kgo.Record, without ...string) *kgo.Record {
-	without = append(without, "keelhaul-refused-id", "keelhaul-refused-key")
+	without = append(without, "keelhaul-refused-id", "keelhaul-refused-key", "keelhaul-final")
 	old := with(letter)
 	old.Headers = slices.DeleteFunc(old.Headers, func(h kgo.RecordHeader) bool { return slices.Contains(without, h.Key) })
 	return old
@@ -184,10 +214,7 @@ func TestLetterOfTheLastReleaseCountsOnceBesideARedo(t *testing.T) {
 func TestReplayFindsTheRetryOfARefusalThatTheClusterLacks(t *testing.T) {
 	withEachKindOfID(t, func(r *repairs) {
 		r.newEvent("north")
-		old := asOf(r.letter(0))
-		r.emptyLetters()
-		old.Topic = r.topic("dead")
-		must.Do(r, r.kafka.client.ProduceSync(r.Context(), old).FirstErr())
+		old := r.ageLetter()
 		retry := api.RetryID(header(old, "keelhaul-id"))
 		if r.byHeader {
 			retry = "of the operator's choice"
@@ -254,4 +281,53 @@ func TestRecordThatHasFailedComesBackOnlyByItsLetter(t *testing.T) {
 	r.wantState("gate/north", "trucks", 2)
 	r.goBack()
 	r.wantState("gate/north", "trucks", 2)
+}
+
+// The last release applied such a record in a replay, so nobody has put its letter back.
+func TestReplaySendsARecordThatFailedUnderTheLastRelease(t *testing.T) {
+	r := &repairs{world: newWorld(t)}
+	r.configure(servers + "sources:\n" + strings.Replace(tollsBy("in"), "message: toll", "message: wait", 1) + "  not_yet_for: 1ms\n")
+	r.connector, r.dead = r.run(), r.follow("dead")
+	r.newEvent("north")
+	r.ageLetter()
+	r.takeBackup()
+	r.goBack("north")
+	r.wantState("gate/north", "trucks", 1)
+}
+
+func TestReplayAsksWhetherARefusedEventIsStillOwed(t *testing.T) {
+	withEachKindOfID(t, func(r *repairs) {
+		r.newEvent("redone")
+		r.open("redone")
+		r.redo()
+		r.newEvent("anew")
+		r.open("anew")
+		r.newEvent("anew")
+		r.goBack("redone", "anew")
+		r.wantState("gate/anew", "trucks", 1)
+		for _, letter := range r.allLetters()[2:] {
+			if header(letter, "in") == "redone" {
+				r.putBack(letter)
+			}
+		}
+		r.redo()
+		r.wantState("gate/redone", "trucks", 1)
+		r.wantState("gate/anew", "trucks", 1)
+	})
+}
+
+func TestLetterOfTheLastReleaseRetriesAnIDOnlyAtItsOwnActor(t *testing.T) {
+	r := newRepairs(t, true)
+	r.open("south")
+	r.feed(record("k", "{}", "in", "south", "event", "e0"))
+	r.newEvent("north")
+	old := r.ageLetter()
+	r.connector.stop()
+	r.connector.start()
+	r.putBack(with(old, "in", "south"))
+	r.wantState("gate/south", "trucks", 2)
+	r.open("north")
+	r.redo()
+	r.putBack(old)
+	r.wantState("gate/north", "trucks", 1)
 }

@@ -23,7 +23,10 @@ dead-letter topic, or a producer's repeat, let the first id count beside its ret
   So a plain send looks at no id but its own, and costs what it did.
 - Its cause and root are made of the first id and of the refused body. So its mail and the keys of its calls are the same whichever way it is applied.
 
-These rows are the actor's, so a restore takes them back together with the turn. A replay therefore just sends every record, and the connector's memory of refusals is gone.
+These rows are the actor's, so a restore takes them back together with the turn. So the connector need not know what has been applied, and any letter may be put back.
+
+At first a replay therefore sent every record. That charged twice for an event which its producer had written anew, and which the operator had left out of the redo.
+No receipt knows of that. So a replay now writes a letter that asks, for each record that has a refusal's letter.
 
 **A redo is its message, and not only its body.** A refused turn records `Keelhaul-If-State` and the sender's token, and the redo keeps both.
 If its handler erases or ends the actor, and that has had any later turn but the redos of earlier refusals, it fails until the operator lists it in `--anyway`.
@@ -43,6 +46,7 @@ The host decides this from the handler's output, since no plan can know what a h
 ## Letters of earlier releases
 
 They have no `keelhaul-refused-id`. Where ids go by the place, the first id is found from `keelhaul-first-id`, and proved by its digest.
+Where they come from the record, it is `keelhaul-id`, but only if the dead-letter topic shows that letter with the same key.
 Earlier replays passed over refused records, so a cluster may have a retry and not its first id. A source that has been resumed therefore still reads its old letters, and sends
 such a record as a retry of itself, which makes the host look. If the retry's id came from the record, nothing leads to it, and the record gets a letter that asks the operator.
 
@@ -50,6 +54,6 @@ such a record as a retry of itself, which makes the host look. If the retry's id
 
 - Cluster version 14: three fields in records and receipts, and one in a send. Until then a source waits at a refusal's letter.
 - A retry reads four receipts, and two more for each refusal of it. It writes one or two more, which are kept for good.
-- A replay judges a lost refusal anew, as any sender's repeat is judged. One that is refused again gets another letter.
+- A replay writes another letter for each refused record, also where none is needed. Once its letters are gone, a lost refusal is judged anew, as any sender's repeat is.
 - An event that the last release applied by a redo or a letter had another root. If that turn is lost, and this release applies the event, the keys of its unnamed calls differ.
   `calls check` lists the old ones, and a redo's unnamed calls are parked while the books are unsettled.

@@ -11,12 +11,34 @@ import (
 
 // A record that became a dead letter without a turn has left its id free, and its key's later records have gone ahead.
 // If it were sent when it is read again, as after a restart or in a replay, it might succeed, and overwrite what they did.
-// So it is passed over, and only its letter brings it back. A refused record needs none of this: its receipt keeps its place.
+// So it is passed over, and only its letter brings it back. That holds only for a letter with keelhaul-final:
+// earlier releases did send such records again, so one of theirs may have been applied, and nobody would put its letter back.
+//
+// A refused record's receipt keeps its place, but a restore may lose that. Only the operator knows whether the event
+// is then still owed, or its producer has written it anew. So a replay does not send it, and writes a letter that asks.
 
 // failures are those records, as the dead letters had them after some assignment of partitions.
 type failures struct {
 	assignment int
-	failed     map[failure]bool
+	fates      map[failure]fate
+}
+
+// fate is what a record's letters say of it. A later constant outranks an earlier one.
+type fate int
+
+const (
+	unknown fate = iota
+	failedForGood
+	wasRefused
+)
+
+func fateIn(letter *kgo.Record) fate {
+	if says(letter, "code") == string(client.CodeRefused) {
+		return wasRefused
+	} else if says(letter, "final") != "" {
+		return failedForGood
+	}
+	return unknown
 }
 
 // failure is a record as its letter names it. The first id tells it from another that has had its offset.
@@ -31,25 +53,27 @@ func offsetOf(letter *kgo.Record) offsetIn {
 	return offsetIn{int32(partition), offset}
 }
 
-// hasFailedBefore reads the dead letters once for each assignment, and only if that has a record which may have been read before.
-func (c *consumer) hasFailedBefore(ctx context.Context, p *partition, r *kgo.Record) (bool, error) {
+// fateOf reads the dead letters once for each assignment, and only if that has a record which may have been read before.
+func (c *consumer) fateOf(ctx context.Context, p *partition, r *kgo.Record) (fate, error) {
 	assignment, inherited := c.offsets.assignmentOf(p)
-	if r.Offset >= inherited {
-		return false, nil
+	if r.Offset >= inherited && !c.old.isReplayed(r) {
+		return unknown, nil
 	} else if c.failures.assignment < assignment {
 		latest, starts := c.offsets.starts()
-		failed, refused := map[failure]bool{}, map[failure]bool{}
+		fates := map[failure]fate{}
 		err := c.ownLetters(ctx, func(letter *kgo.Record) {
 			f := failure{offsetOf(letter), says(letter, "first-id")}
 			if start, owned := starts[f.partition]; owned && f.offset >= start && says(letter, "read-by") != "" {
-				refused[f] = refused[f] || says(letter, "code") == string(client.CodeRefused)
-				failed[f] = !refused[f]
+				fates[f] = max(fates[f], fateIn(letter))
 			}
 		})
 		if err != nil {
-			return false, err
+			return unknown, err
 		}
-		c.failures = failures{latest, failed}
+		c.failures = failures{latest, fates}
 	}
-	return len(c.failures.failed) > 0 && c.failures.failed[failure{offsetIn{r.Partition, r.Offset}, c.firstIDOf(r)}], nil
+	if len(c.failures.fates) == 0 {
+		return unknown, nil
+	}
+	return c.failures.fates[failure{offsetIn{r.Partition, r.Offset}, c.firstIDOf(r)}], nil
 }

@@ -11,7 +11,7 @@ import (
 )
 
 // Whether a refused event has been applied is the cluster's to know: a letter only says which event it is of (retries.go).
-// The dead-letter topic is read for the records that had no turn (failures.go), and to keep two sources from answering each other's letters for ever.
+// The dead-letter topic is read for the records that are not to be sent again (failures.go), and to keep two sources from answering each other's letters for ever.
 
 // subject is the message that a dead letter is about, and its failure.
 type subject struct{ key, id, firstID, code string }

@@ -30,7 +30,7 @@ const (
 )
 
 // ownHeaders are those that a dead letter gets. A producer may use other names with the prefix.
-var ownHeaders = []string{"code", "reason", "id", "topic", "partition", "offset", "read-by", "first-id", "retry-id", "refused-id", "refused-key", "omitted"}
+var ownHeaders = []string{"code", "reason", "id", "topic", "partition", "offset", "read-by", "first-id", "retry-id", "refused-id", "refused-key", "final", "omitted"}
 
 var errNewDeclaration = errors.New("a message now declares another place for its id or its key")
 
@@ -158,6 +158,8 @@ var (
 		"put a copy of it back before the connector's upgrade, put this one back with all its headers")
 	errMayBeRefused = api.Errorf(api.CodeRefused, "a dead letter of an earlier release says that this record was refused, "+
 		"and may have been put back; only if it has not counted in this source, put this one back without keelhaul-id")
+	errWasRefused = api.Errorf(api.CodeRefused, "a replay has left this record out, since it was refused before; put this letter "+
+		"back as a refusal's, even if a redo had applied it, unless its event is void or was sent again without a letter's headers")
 )
 
 // deadLetter is the record as it was, with headers that say why and from where.
@@ -194,6 +196,8 @@ func (m *mapping) deadLetter(r *kgo.Record, problem *client.Error) *kgo.Record {
 	if problem.Code == client.CodeRefused {
 		set("retry-id", api.RetryID(id))
 		message.Retries = cmp.Or(message.Retries, id)
+	} else {
+		set("final", "true") // see failures.go
 	}
 	if message.Retries != "" {
 		set("refused-id", message.Retries)

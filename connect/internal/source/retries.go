@@ -3,6 +3,7 @@ package source
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -12,7 +13,7 @@ import (
 )
 
 // A refusal's letter is put back under a new id, and tells the cluster which id it retries. The cluster applies that
-// event once, however it comes back. So a replay sends every record, and the source need not remember its refusals.
+// event once, however it comes back. So it does no harm to put back a letter whose event has been applied.
 
 // refusedID is the first id of the refused event that a record retries, or empty. An id is one only for its actor.
 func (m *mapping) refusedID(r *kgo.Record, message client.Message) string {
@@ -26,6 +27,9 @@ func (m *mapping) refusedID(r *kgo.Record, message client.Message) string {
 		return m.own(says(r, "first-id"))
 	case id == "" && says(r, "code") == string(client.CodeRefused): // likewise
 		id = says(r, "id")
+		if m.takesIDFromRecord(message.Name) && !m.old.refusals[subject{message.Key, id, says(r, "first-id"), says(r, "code")}] {
+			return "" // its key may have been mended, and this actor may have that id for another event
+		}
 	}
 	if id != "" && says(r, "read-by") != string(m.Name) { // it is a letter of another topic
 		id = m.own(id)
@@ -58,11 +62,12 @@ func (c *consumer) checkRetry(m client.Message) error {
 	return fmt.Errorf("a record that was refused counts once only from cluster version %d on; finish the cluster's upgrade", api.RetriesVersion)
 }
 
-// oldLetters is what a source that has been resumed needs to know of the letters that have no keelhaul-refused-id.
+// oldLetters is what a source that has been resumed, or takes ids from its records, needs to know of the letters that have no keelhaul-refused-id.
 // Earlier releases passed over those letters' records in a replay. So a cluster may have such an event, and not its first id.
 type oldLetters struct {
 	replays map[int32]int64 // see [bookmark.Replay]
 
+	refusals map[subject]bool // only these say of which actor a letter's id was
 	refused  map[messageID]bool
 	unnamed  map[offsetIn]bool // the refusals whose letters name no source
 	rejected map[offsetIn]bool // the records that have a letter for being invalid
@@ -74,10 +79,10 @@ type offsetIn struct {
 }
 
 func (e *ends) readOldLetters(ctx context.Context, replays map[int32]int64) (oldLetters, error) {
-	if len(replays) == 0 {
+	if len(replays) == 0 && !slices.ContainsFunc(e.Message.All(), e.takesIDFromRecord) {
 		return oldLetters{}, nil
 	}
-	old := oldLetters{replays, map[messageID]bool{}, map[offsetIn]bool{}, map[offsetIn]bool{}}
+	old := oldLetters{replays, map[subject]bool{}, map[messageID]bool{}, map[offsetIn]bool{}, map[offsetIn]bool{}}
 	return old, e.ownLetters(ctx, func(letter *kgo.Record) {
 		at := offsetOf(letter)
 		switch s := e.subjectOf(letter); {
@@ -87,7 +92,7 @@ func (e *ends) readOldLetters(ctx context.Context, replays map[int32]int64) (old
 		case says(letter, "read-by") == "":
 			old.unnamed[at] = true
 		default:
-			old.refused[messageID{s.key, s.id}] = true
+			old.refusals[s], old.refused[messageID{s.key, s.id}] = true, true
 		}
 	})
 }
@@ -105,7 +110,7 @@ func (m *mapping) judgeOldRefusal(r *kgo.Record, message *client.Message) *api.E
 	switch {
 	case m.old.isReplayed(r) && m.old.unnamed[offsetIn{r.Partition, r.Offset}]:
 		return errMayBeRefused
-	case !m.old.refused[messageID{message.Key, message.ID}]:
+	case len(m.old.replays) == 0 || !m.old.refused[messageID{message.Key, message.ID}]:
 		return nil
 	case m.takesIDFromRecord(message.Name):
 		return errMayBeRefused

@@ -168,10 +168,13 @@ func (c *consumer) take(ctx context.Context, topic kgo.FetchTopic, producers map
 			} else if bad != nil {
 				c.rejected.add(rejection{item: it, problem: bad})
 				continue
-			} else if failed, err := c.hasFailedBefore(ctx, p, it.Record); err != nil {
+			} else if earlier, err := c.fateOf(ctx, p, it.Record); err != nil {
 				return err
-			} else if failed {
+			} else if earlier == failedForGood {
 				c.answered(it, nil, time.Time{})
+				continue
+			} else if earlier == wasRefused && c.old.isReplayed(it.Record) {
+				c.rejected.add(rejection{item: it, problem: errWasRefused})
 				continue
 			} else if err := c.checkRetry(m); err != nil {
 				return err
