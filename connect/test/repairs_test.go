@@ -324,10 +324,10 @@ func TestLetterOfTheLastReleaseRetriesAnIDOnlyAtItsOwnActor(t *testing.T) {
 	old := r.ageLetter()
 	r.connector.stop()
 	r.connector.start()
-	r.putBack(with(old, "in", "south"))
+	r.feed(with(old, "in", "south", "event", "e0/again"))
 	r.wantState("gate/south", "trucks", 2)
 	r.open("north")
 	r.redo()
-	r.putBack(old)
+	r.feed(with(old, "event", "e0/again"))
 	r.wantState("gate/north", "trucks", 1)
 }
