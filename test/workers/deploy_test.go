@@ -231,6 +231,27 @@ assert os.fstat(7).st_size == 0 or os.fstat(7).st_mode & 0o004`),
 	}
 }
 
+func TestAPathThatIsResolvedThroughAMovedLinkKeepsItsRelease(t *testing.T) {
+	t.Parallel()
+	p := programs[0]
+	p.texts[0] = strings.Replace(pythonApp, "import rates", `import importlib.util, pathlib
+spec = importlib.util.spec_from_file_location("rates", pathlib.Path(__file__).resolve().with_name("rates.py"))
+rates = importlib.util.module_from_spec(spec)
+spec.loader.exec_module(rates)`, 1)
+	dir, env := p.install(t)
+	current := filepath.Join(dir, "current")
+	p.write(t, filepath.Join(dir, "first"), [3]string{})
+	p.write(t, filepath.Join(dir, "second"), [3]string{"10", "10", "10"})
+	must.Do(t, os.Symlink("first", current))
+	m := startNode(t, fmt.Sprintf("python3 '%s/app.py'", current), env)
+	must.Do(t, os.Remove(current))
+	must.Do(t, os.Symlink("second", current))
+	m.replaceWorkers()
+	if cents := m.buy("relinked"); cents != "5" {
+		t.Errorf("it charged %q cents, and its release charges 5", cents)
+	}
+}
+
 func TestACommandThatSetsThePinsVariableStillRunsItsOwnRelease(t *testing.T) {
 	for _, p := range programs[1:3] {
 		t.Run(p.name, func(t *testing.T) {

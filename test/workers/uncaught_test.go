@@ -17,6 +17,17 @@ func TestAnUncaughtExceptionInPythonIsLoggedWithoutItsText(t *testing.T) {
 	logWithoutCard(startNode(t, "python3 testdata/uncaught.py", env), `(?s)LookupError.*decline.*LookupError.*decline`)
 }
 
+func TestAnExceptionWhoseStackCannotBeReadIsLoggedWithoutItsText(t *testing.T) {
+	t.Parallel()
+	_, env := clustertest.PythonActors(t)
+	m := startNode(t, "python3 testdata/uncaught.py", env)
+	m.await("/v1/actors/till/b/cancel", "1", `"card-4111"`, `exit status 1`)
+	logWithoutCard(m, `(?s)CancelledError.*LookupError`)
+	if log := must.Get(os.ReadFile(filepath.Join(m.dir, "n1.log"))); strings.Contains(string(log), "A node runs this program") {
+		t.Errorf("the worker went on to run its script again:\n%s", log)
+	}
+}
+
 func TestAnUncaughtErrorInTypeScriptIsLoggedWithoutItsMessage(t *testing.T) {
 	t.Parallel()
 	library, env := clustertest.TypeScriptActors(t)

@@ -6,8 +6,8 @@
 
 **Cause.** Our hook [failed as it read the stack](bug-reading-the-stack-fails-a-turn.md), and then Python prints the whole exception.
 
-**Fix.** That bug's fix. And if a stack cannot be read, the report goes without it.
+**Fix.** That bug's fix. And if a stack cannot be read, the report goes without it. Such an exception also had Python run the script again, from the disk, so the pin now catches it.
 
-**Test.** `TestAnUncaughtExceptionInPythonIsLoggedWithoutItsText`, whose worker also raises in a module with a broken loader.
+**Test.** `TestAnExceptionWhoseStackCannotBeReadIsLoggedWithoutItsText`. A first try raised in a thread, and passed without the fix: there a hook's failure goes to the other hook.
 
 **Cost.** None.

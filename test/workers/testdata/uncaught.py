@@ -25,17 +25,17 @@ class BrokenLoader:
         raise EOFError
 
 
-sourceless = eval(
-    compile("lambda card: {}[card]", "sourceless.py", "eval"), {"__name__": "sourceless", "__loader__": BrokenLoader()}
-)
+@till.on("cancel")
+def cancel(t: kh.Turn[Till], card: str) -> None:
+    scope = {"__name__": "sourceless", "__loader__": BrokenLoader(), "error": asyncio.CancelledError(card)}
+    exec(compile("raise error", "sourceless.py", "exec"), scope)
 
 
 @bank.provide()
 async def attempt(key: str, card: str) -> str:
-    for target in (sourceless, decline):
-        thread = threading.Thread(target=target, args=(card,))
-        thread.start()
-        thread.join()
+    thread = threading.Thread(target=decline, args=(card,))
+    thread.start()
+    thread.join()
     asyncio.get_running_loop().call_soon(decline, card)
     await asyncio.sleep(0)
     return ""

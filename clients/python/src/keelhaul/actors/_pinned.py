@@ -30,6 +30,8 @@ class Pin:
         self.first_folder: str = fields["first_folder"]
         self.paths: dict[str, str] = fields["paths"]
         """By the modules' names."""
+        self.folder = os.path.dirname(os.path.realpath(self.paths["__main__"])) if self.first_folder else ""
+        """Where the script's path leads now. A deploy may have moved a link."""
         self.digests: dict[str, bytes] = fields["digests"]
         self.sources: dict[str, bytes] = fields["sources"]
         """By their paths. Native modules and those with loaders of their own have none."""
@@ -47,7 +49,8 @@ class Pin:
             path = self._as_pinned(str(loader.path))
             if path not in self.sources:
                 return from_disk(loader, name)
-            code = from_disk(loader, name) if self._unchanged(path) else None  # for the sake of its cached bytecode
+            as_on_disk = path == loader.path and self._unchanged(path)
+            code = from_disk(loader, name) if as_on_disk else None  # for the sake of its cached bytecode
             self.served.add(path)
             return code if code and self._unchanged(path) else loader.source_to_code(self.sources[path], path)
 
@@ -78,7 +81,12 @@ class Pin:
         lister.register(FileFinder, modules_in)
 
     def _as_pinned(self, path: str) -> str:
-        return path if path in self.sources else os.path.abspath(path)
+        if path in self.sources:
+            return path
+        path = os.path.abspath(path)
+        if self.folder == self.first_folder or path in self.sources:
+            return path
+        return os.path.normpath(os.path.join(self.first_folder, os.path.relpath(path, self.folder)))
 
     def find_spec(self, name: str, *_: Any) -> ModuleSpec | None:
         """Finds a module where it was, even if it has been moved or deleted."""
@@ -99,7 +107,9 @@ class Pin:
         self.served.add(script)
         try:
             exec(compile(self.sources[script], script, "exec", dont_inherit=True), main)
-        except Exception:  # An ImportError would have Python run the file on the disk.
+        except SystemExit:
+            raise
+        except BaseException:  # Python would go on to run the file on the disk.
             sys.excepthook(*sys.exc_info())
         sys.exit(1)
 
