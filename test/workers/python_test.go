@@ -122,7 +122,7 @@ func reachEachOther(m mixed) {
 	}
 	senders.Wait()
 	m.await("/v1/actors/box/b/note", "last", `{"how": "y"}`, `"reply":41`)
-	m.await("/v1/actors/box/b/collections/log?from=0040", "", "", `"0040".*"y"`)
+	m.await("/v1/actors/box/b/collections/log?after=0039", "", "", `"0040".*"y"`)
 	m.await("/v1/indexes/box/goods?eq=2", "", "", `"key":"b"`)
 }
 
