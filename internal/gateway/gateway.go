@@ -175,7 +175,7 @@ func (g *Gateway) receive(x *exchange) (*route, error) {
 func checkQuery(r *http.Request, allowed []string) error {
 	query, err := url.ParseQuery(r.URL.RawQuery)
 	if err != nil {
-		return invalid("the query is malformed: %.100v", err)
+		return invalid("bad query: %.100v", err)
 	} else if allowed == nil {
 		return nil
 	}

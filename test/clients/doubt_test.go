@@ -167,6 +167,10 @@ func (p *doubtPlay) do(step string) {
 			patience = givesUpSoon
 		}
 		got = p.begin(rest, patience).outcome()
+		// If it happened to leave with a retry of the one ahead, it was under way when that was rejected.
+		if got == "unknown" && want != "ok" && p.net.sawChained(rest) {
+			want = got
+		}
 	case "doubt": // on a busy machine a call may give up before it has left
 		for patience := givesUpSoon; got != "unknown" && patience < waitsItOut; patience *= 2 {
 			got, want = p.begin(rest, patience).outcome(), "unknown"

@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -28,6 +29,7 @@ type fickleProxy struct {
 	mode    string
 	held    int
 	copies  []*http.Request
+	bodies  []string // of all sends
 }
 
 var rejections = map[string]api.Code{
@@ -70,6 +72,16 @@ func (p *fickleProxy) awaitHeld() {
 	}
 }
 
+// sawChained reports whether a message has left in one request with another that was ahead of it.
+func (p *fickleProxy) sawChained(id string) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.ContainsFunc(p.bodies, func(body string) bool {
+		ahead, _, found := strings.Cut(body, `{"ID":"`+id+`"}`)
+		return found && strings.Contains(ahead, `{"ID":"`)
+	})
+}
+
 func (p *fickleProxy) deliverCopies() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -86,7 +98,7 @@ func (p *fickleProxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	body, _ := io.ReadAll(r.Body)
 	send := r.Clone(context.Background()) // it may arrive after its sender has left
 	send.Body = io.NopCloser(bytes.NewReader(body))
-	code, stopped := rejections[p.fateOf(send)]
+	code, stopped := rejections[p.fateOf(send, string(body))]
 	if !stopped {
 		p.node.ServeHTTP(w, send)
 		return
@@ -99,9 +111,10 @@ func (p *fickleProxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 // fateOf returns the first mode that does not hold a send.
-func (p *fickleProxy) fateOf(send *http.Request) string {
+func (p *fickleProxy) fateOf(send *http.Request, body string) string {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.bodies = append(p.bodies, body)
 	p.held++
 	for p.changed.Broadcast(); p.mode == "holds"; {
 		p.changed.Wait()
