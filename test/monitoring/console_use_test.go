@@ -114,7 +114,7 @@ func TestConsoleInUse(t *testing.T) {
 				b.eval(`(e => { e.focus(); e.click() })(document.querySelector('.pager [data-key=%s]'))`, label)
 				holds(b, "document.querySelector('.pager').contains(document.activeElement)")
 			}
-			b.eval("fetch('/v1/actors/note/long', {method: 'DELETE'})")
+			b.eval("fetch('/v1/actors/note/long', {method: 'DELETE', headers: {'Idempotency-Key': 'gdpr'}})")
 			b.sees(".history tbody tr:last-child", "erased")
 		},
 		"the slowest handlers are named": func(b browser) {

@@ -60,6 +60,7 @@
 - [`long_text_is_never_found`](bug-long-text-is-never-found.md) A query for a long text was retried until its time-out.
 - [`look_back_counts_an_unsaved_turn`](bug-look-back-counts-an-unsaved-turn.md) Looking back counted a turn that was not yet saved.
 - [`misspelt_message_blocks_its_actor`](bug-misspelt-message-blocks-its-actor.md) A misspelt message blocked its actor.
+- [`neighbours_make_a_look_back_too_early`](bug-neighbours-make-a-look-back-too-early.md) A slow neighbour made a look back too early.
 - [`not_yet_blocks_the_next_message`](bug-not-yet-blocks-the-next-message.md) An early message in doubt blocked the one that it waited for.
 - [`old_clients_watch_ends_at_the_upgrade`](bug-old-clients-watch-ends-at-the-upgrade.md) An old client's watch ended at the upgrade.
 - [`old_node_lists_beyond_the_prefix`](bug-old-node-lists-beyond-the-prefix.md) On an older node, a listing by prefix gave every actor.
@@ -93,6 +94,7 @@
 - [`repeat_with_bad_token_loses_its_place`](bug-repeat-with-bad-token-loses-its-place.md) A repeat with a bad token lost its message's place.
 - [`repeated_webhook_says_not_applied`](bug-repeated-webhook-says-not-applied.md) A repeated webhook said "not applied" of an applied message.
 - [`respelled_webhook_repeat_is_told_not_applied`](bug-respelled-webhook-repeat-is-told-not-applied.md) A webhook's repeat in another spelling was told "not applied".
+- [`retry_hears_a_stale_not_yet`](bug-retry-hears-a-stale-not-yet.md) A retry heard a "not yet" that no longer held.
 - [`returned_shard_stays`](bug-returned-shard-stays.md) A shard that was given back stayed on a node that had become much busier.
 - [`reused_address_takes_sends`](bug-reused-address-takes-sends.md) Another cluster at an old address acknowledged a client's sends.
 - [`rewritten_path_reaches_another_actor`](bug-rewritten-path-reaches-another-actor.md) A proxy that tidied paths led requests to another actor.

@@ -22,6 +22,7 @@
 - [`copies_take_over_the_original`](bug-copies-take-over-the-original.md) A copy of a node had the original's good disk retired.
 - [`copy_from_one_node_keeps_its_fork`](bug-copy-from-one-node-keeps-its-fork.md) A copy from when the cluster was one node kept its own history after the others were back.
 - [`copy_from_one_node`](bug-copy-from-one-node.md) A copy from when the cluster was one node forked the history.
+- [`copy_in_an_outage_stops_production`](bug-copy-in-an-outage-stops-production.md) A copy from an outage of the archive stopped production.
 - [`copy_never_ends_on_a_quiet_cluster`](bug-copy-never-ends-on-a-quiet-cluster.md) A copy never ended on a quiet cluster.
 - [`cut_has_settings_from_after_its_time`](bug-cut-has-settings-from-after-its-time.md) A cut had settings from after its time.
 - [`dead_connections_hold_up_a_promotion`](bug-dead-connections-hold-up-a-promotion.md) Dead connections held up a promotion.
@@ -75,6 +76,7 @@
 - [`recover_fails_just_after_a_vouch`](bug-recover-fails-just-after-a-vouch.md) `recover --confirm` failed just after a vouch.
 - [`recover_gives_up_what_the_archive_has`](bug-recover-gives-up-what-the-archive-has.md) `recover` gave up turns that the archive had.
 - [`recover_waits_for_an_unnamed_vouch`](bug-recover-waits-for-an-unnamed-vouch.md) `recover` waited for a vouch that it did not name.
+- [`recovered_old_primary_ignores_the_seal`](bug-recovered-old-primary-ignores-the-seal.md) A recovery opened an old primary beside its successor.
 - [`recovered_table_lacks_a_shard`](bug-recovered-table-lacks-a-shard.md) A node crashed when a recovered table lacked a shard that it was waiting for.
 - [`recovered_table_reuses_a_number`](bug-recovered-table-reuses-a-number.md) A recovered table gave out a shard number that a lost one had given.
 - [`recovery_drops_a_hold_and_a_retention`](bug-recovery-drops-a-hold-and-a-retention.md) A recovery took back a service's hold and a longer retention, in silence.
@@ -94,6 +96,7 @@
 - [`repeat_of_a_hung_copy_is_unverified`](bug-repeat-of-a-hung-copy-is-unverified.md) A true repeat gets `id_unverified` while an earlier run of it hangs.
 - [`replay_counts_a_twice_dead_record_twice`](bug-replay-counts-a-twice-dead-record-twice.md) After a restore, a record counted twice if it was too early first and refused later.
 - [`replay_drops_restored_rows`](bug-replay-drops-restored-rows.md) A recovery's replay dropped the rows of a restore.
+- [`restarted_copy_stops_production`](bug-restarted-copy-stops-production.md) A copy that had been restarted passed for the original.
 - [`restore_again_believes_an_empty_node`](bug-restore-again-believes-an-empty-node.md) A restore that was run again believed an empty node.
 - [`restore_again_ignores_tokens_above`](bug-restore-again-ignores-tokens-above.md) A restore that was run again dropped its flags.
 - [`restore_again_still_waits_for_its_first_url`](bug-restore-again-still-waits-for-its-first-url.md) A restore waited for its dead first node if the others came up late.
@@ -112,6 +115,7 @@
 - [`rival_life_passes_by_chance`](bug-rival-life-passes-by-chance.md) Chance decided whether an old copy was caught.
 - [`running_copy_diverges`](bug-running-copy-diverges.md) A running copy went on among the originals with another history.
 - [`scan_for_losses_deadlocks_a_node`](bug-scan-for-losses-deadlocks-a-node.md) The scan for losses deadlocked a node.
+- [`seal_blinds_the_witness`](bug-seal-blinds-the-witness.md) Old disks from before the standby served beside its successor.
 - [`seal_lands_beside_a_lost_mount`](bug-seal-lands-beside-a-lost-mount.md) A promotion wrote its seal beneath a lost mount.
 - [`second_bad_block_empties_actors`](bug-second-bad-block-empties-actors.md) A recovery lost more than its plan said.
 - [`second_node_dies_as_it_joins`](bug-second-node-dies-as-it-joins.md) A cluster of one stops if its second node dies as it joins.

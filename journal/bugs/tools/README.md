@@ -21,6 +21,7 @@
 - [`header_with_another_separator_is_imported_again`](bug-header-with-another-separator-is-imported-again.md) A second header with another separator was imported as data again.
 - [`id_in_a_list_stays_in_the_body`](bug-id-in-a-list-stays-in-the-body.md) A list that held only the id stayed in the body.
 - [`import_drops_all_beside_a_nested_key`](bug-import-drops-all-beside-a-nested-key.md) The import dropped whatever lay beside a nested key.
+- [`import_respells_a_time_that_zod_rejects`](bug-import-respells-a-time-that-zod-rejects.md) An import respelt a time, and zod rejected it.
 - [`interrupted_send_exits_as_refused`](bug-interrupted-send-exits-as-refused.md) An interrupted `send` exited as if refused.
 - [`joined_csv_swaps_columns`](bug-joined-csv-swaps-columns.md) Joined CSV files had their columns swapped.
 - [`joined_csv_with_other_names_fills_wrong_fields`](bug-joined-csv-with-other-names-fills-wrong-fields.md) Joined csv with other names fills wrong fields.
@@ -44,6 +45,7 @@
 - [`schema_check_misses_a_rollback_stopper`](bug-schema-check-misses-a-rollback-stopper.md) After a rollback, schema check no longer named what would stop the next one.
 - [`send_dies_of_a_closed_pipe`](bug-send-dies-of-a-closed-pipe.md) `keelhaul send` died of a closed pipe, and named no id.
 - [`send_waits_for_input_after_a_signal`](bug-send-waits-for-input-after-a-signal.md) Send went on waiting for its input after a signal.
+- [`serialized_decimal_escapes_the_csv_checks`](bug-serialized-decimal-escapes-the-csv-checks.md) A decimal with a serializer escaped the checks of an import.
 - [`serve_takes_the_programs_own_flag`](bug-serve-takes-the-programs-own-flag.md) `serve` took a program's own flag.
 - [`settle_at_an_old_node_says_done`](bug-settle-at-an-old-node-says-done.md) `calls settle` said that it had settled, at a node that cannot.
 - [`simulator_takes_an_old_roster_for_whole`](bug-simulator-takes-an-old-roster-for-whole.md) The simulator blamed a node for giving up a disk that it had emptied itself.

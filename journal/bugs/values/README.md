@@ -60,6 +60,7 @@
 - [`lenient_unmarshaler_refuses_its_default`](bug-lenient-unmarshaler-refuses-its-default.md) A lenient unmarshaler's default was refused.
 - [`library_struct_stops_the_upgrade`](bug-library-struct-stops-the-upgrade.md) A library's struct with a hidden field could not be stored in any way.
 - [`line_of_refused_rows_blocks_an_unrelated_swap`](bug-line-of-refused-rows-blocks-an-unrelated-swap.md) A line of refused rows kept an unrelated swap refused.
+- [`load_check_skips_keys_and_sets`](bug-load-check-skips-keys-and-sets.md) The check of a load skipped keys and members.
 - [`long_fraction_stops_every_node`](bug-long-fraction-stops-every-node.md) A long fraction ended every node.
 - [`made_up_value_outgrows_memory`](bug-made-up-value-outgrows-memory.md) A made-up value took all the memory of an unchanged program.
 - [`marked_foreign_header_is_a_row`](bug-marked-foreign-header-is-a-row.md) Foreign headers that could be told from rows were not.
@@ -100,6 +101,7 @@
 - [`removal_passes_for_a_rollback`](bug-removal-passes-for-a-rollback.md) A release that removes a field or a message passes for a rollback.
 - [`renamed_schema_stops_a_guarded_sink`](bug-renamed-schema-stops-a-guarded-sink.md) A renamed schema stops a guarded sink.
 - [`renumbered_enum_changes_a_clients_message`](bug-renumbered-enum-changes-a-clients-message.md) A renumbered enum changes a client's message.
+- [`respelled_default_stops_every_turn`](bug-respelled-default-stops-every-turn.md) A default that its type respells stopped every turn.
 - [`retired_convert_hides_the_next_one`](bug-retired-convert-hides-the-next-one.md) A retired conversion got the next one refused.
 - [`retry_of_retired_message_says_not_applied`](bug-retry-of-retired-message-says-not-applied.md) The retry of an applied message got 404 after a release.
 - [`retyped_decimal_says_id_reused`](bug-retyped-decimal-says-id-reused.md) A redelivery got id_reused after a decimal was retyped.
@@ -108,6 +110,7 @@
 - [`rollback_turns_minus_zero_into_zero`](bug-rollback-turns-minus-zero-into-zero.md) A rollback turned a new field's -0 into 0.
 - [`salvage_keeps_actors_without_their_schema`](bug-salvage-keeps-actors-without-their-schema.md) A salvage kept new actors whose values had lost their schema.
 - [`schema_check_skips_sealed_values`](bug-schema-check-skips-sealed-values.md) The check of a rollback called safe what it had not read.
+- [`serializer_hides_a_set_from_the_gate`](bug-serializer-hides-a-set-from-the-gate.md) A serializer hid a set from the gate.
 - [`settings_are_misread`](bug-settings-are-misread.md) Settings as people type them were taken for something else.
 - [`sink_keeps_the_form_of_a_migrate_taken_back`](bug-sink-keeps-the-form-of-a-migrate-taken-back.md) A sink keeps the form of a `Migrate` that was taken back.
 - [`slow_views_outgrow_memory`](bug-slow-views-outgrow-memory.md) Slow reads of binary states can all overdraw the workspace at once.
