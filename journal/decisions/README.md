@@ -466,3 +466,4 @@ Where the runtime had guessed, it now records the missing fact, has the user sta
 - [635](635-one-door-to-the-store.md) One door to the archive's store.
 - [640](640-settings-are-unconfirmed-after-a-recovery.md) 640. Settings are unconfirmed after a recovery.
 - [645](645-a-gate-for-runs-that-compute.md) A gate for runs that compute.
+- [650](650-the-first-fixes-of-version-14.md) The first fixes of version 14: what they broke, and what they cost.

@@ -168,8 +168,11 @@ func (p *doubtPlay) do(step string) {
 		}
 		got = p.begin(rest, patience).outcome()
 		// If it happened to leave with a retry of the one ahead, it was under way when that was rejected.
-		if got == "unknown" && want != "ok" && p.net.sawChained(rest) {
-			want = got
+		// The line is blocked by now, so the same send gets no such excuse.
+		if got == "unknown" && !slices.Contains([]string{"", "ok", got}, want) && p.net.sawChained(rest) {
+			p.do("forget " + rest)
+			p.calls = p.calls[:len(p.calls)-1]
+			got = p.begin(rest, patience).outcome()
 		}
 	case "doubt": // on a busy machine a call may give up before it has left
 		for patience := givesUpSoon; got != "unknown" && patience < waitsItOut; patience *= 2 {

@@ -27,6 +27,7 @@
 - [`moved_offset_loses_records_at_restore`](bug-moved-offset-loses-records-at-restore.md) An offset that Kafka's tools had set kept a source from going back to a backup.
 - [`narrow_link_stops_a_postgres_sink`](bug-narrow-link-stops-a-postgres-sink.md) A sink never wrote a page that took over 5 s to reach PostgreSQL.
 - [`old_letter_counts_again_with_own_ids`](bug-old-letter-counts-again-with-own-ids.md) After the step to own ids, a letter of 79a1140c counted again.
+- [`old_letter_for_another_key_is_dropped`](bug-old-letter-for-another-key-is-dropped.md) A letter of the last release that was put back for another actor was dropped.
 - [`old_standby_makes_a_sink_demand_a_refill`](bug-old-standby-makes-a-sink-demand-a-refill.md) A rolling upgrade of connectors stopped a sound sink.
 - [`one_broker_of_three_stops_a_sink`](bug-one-broker-of-three-stops-a-sink.md) One dead broker of three stopped a sink.
 - [`one_brokers_power_cut_repeats_turns`](bug-one-brokers-power-cut-repeats-turns.md) One broker's power cut had a sink write turns twice.
@@ -42,6 +43,8 @@
 - [`remade_topic_gets_no_copy`](bug-remade-topic-gets-no-copy.md) A topic that was made again under an idle sink got no copy.
 - [`repeatable_read_stops_a_postgres_sink`](bug-repeatable-read-stops-a-postgres-sink.md) Under repeatable read, a sink of several parts stopped and asked for a refill.
 - [`repeated_bad_record_stops_a_source`](bug-repeated-bad-record-stops-a-source.md) One bad event that came twice stopped a source for good.
+- [`replay_applies_a_refusal_that_was_sent_anew`](bug-replay-applies-a-refusal-that-was-sent-anew.md) A replay applied a refused record that its producer had written anew.
+- [`replay_drops_failures_that_a_replay_applied`](bug-replay-drops-failures-that-a-replay-applied.md) A replay dropped records that the last release had applied.
 - [`replay_drops_letters_put_back_before_the_upgrade`](bug-replay-drops-letters-put-back-before-the-upgrade.md) A replay applied none of the letters that were put back under 5002eb52.
 - [`restore_loses_redone_records_for_good`](bug-restore-loses-redone-records-for-good.md) After a restore, records that a redo had applied were gone.
 - [`resume_after_a_new_cluster_skips_records`](bug-resume-after-a-new-cluster-skips-records.md) `resume` by a time skipped records if the source had fed a new cluster.

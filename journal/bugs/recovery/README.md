@@ -1,5 +1,6 @@
 # Recovery and backups
 
+- [`a_hung_look_delays_the_first_cut`](bug-a-hung-look-delays-the-first-cut.md) A look that hung delayed a rebooted cluster's first cut by 20 s.
 - [`after_loss_misses_an_earlier_recovery`](bug-after-loss-misses-an-earlier-recovery.md) `AfterLoss` missed a recovery under an earlier release.
 - [`any_200_passes_for_stored`](bug-any-200-passes-for-stored.md) A backup took any 200 to mean that a part was stored.
 - [`archive_backlog_never_crosses_a_slow_link`](bug-archive-backlog-never-crosses-a-slow-link.md) A backlog never crossed a slow link.
@@ -72,6 +73,7 @@
 - [`prune_deletes_the_sealed_cut`](bug-prune-deletes-the-sealed-cut.md) `archive prune` deleted the cut that had been sealed.
 - [`prune_removes_a_linked_folder`](bug-prune-removes-a-linked-folder.md) Pruning removed a link to the bases.
 - [`quiet_watch_ends_after_a_restore`](bug-quiet-watch-ends-after-a-restore.md) A quiet actor's watch ended in a cluster that had once been restored.
+- [`rare_cuts_let_promote_seal_a_live_primary`](bug-rare-cuts-let-promote-seal-a-live-primary.md) With rare cuts, a promotion sealed off a sound primary.
 - [`rebuild_is_begun_again_for_ever`](bug-rebuild-is-begun-again-for-ever.md) A rebuild that had room enough was begun again for ever.
 - [`recover_fails_just_after_a_vouch`](bug-recover-fails-just-after-a-vouch.md) `recover --confirm` failed just after a vouch.
 - [`recover_gives_up_what_the_archive_has`](bug-recover-gives-up-what-the-archive-has.md) `recover` gave up turns that the archive had.
