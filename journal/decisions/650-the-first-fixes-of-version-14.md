@@ -7,7 +7,7 @@ Meanwhile three more testers searched 0.1.0, and made 18 finds. One of them chec
 
 ## What testing the fixes found
 
-Five further testers each read a group of fixes, and tried to break it on real processes. They made 33 finds, and about half were new with the fixes. None of the fixes' own tests had noticed.
+Five further testers each read a group of fixes, and tried to break it on real processes. They made 33 finds, and some twenty were new with the fixes. None of the fixes' own tests had noticed.
 
 | Fix | What it broke | Why |
 | --- | --- | --- |
