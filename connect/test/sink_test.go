@@ -129,6 +129,8 @@ func (w *world) restore() {
 	must.Do(w, w.Nodes[0].Start())
 	must.Do(w, poll(func() error { return w.Nodes[0].Get(w.Context(), "/healthz", nil) }))
 	w.keelhaul("restore", w.dir+"/backup", "--nodes", "1")
+	// The connector's commands refuse a node that has yet to see its shards' hosts, which can be a moment later.
+	must.Do(w, poll(func() error { return w.Nodes[0].Get(w.Context(), "/readyz", nil) }))
 }
 
 func TestRestoreStopsSourceAndSinksUntilTheyAreToldToGoOn(t *testing.T) {

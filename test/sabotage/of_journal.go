@@ -127,8 +127,10 @@ var _ = guard([]safeguard{
 	{
 		name: "a timer's turn deletes it",
 		file: "internal/journal",
-		find: "name := t.timerName()", put: `if BROKEN && r.Timer != "" { return nil }; name := t.timerName()`,
-		pkg: "internal/host", test: "TestTimers", seed: 1,
+		// A timer that always stayed would go before its actor's later ones for ever, and the run would end with no verdict.
+		find: "name := t.timerName()",
+		put:  `if BROKEN && r.Timer != "" && t.Position%2 == 0 { return nil }; name := t.timerName()`,
+		pkg:  "internal/host", test: "TestTimers", seed: 1,
 	},
 	{
 		name: "an answer ends its time-out",

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"testing"
 	"time"
 
@@ -67,11 +68,23 @@ func TestATypeScriptWorkersTroubleCostsNoNodeAndNoAnswer(t *testing.T) {
 }
 
 func TestAProviderInALoopDoesNotOutliveItsNode(t *testing.T) {
-	m := startMixed(t, typeScript, 1)
-	m.await("/v1/actors/box/b/trouble", "1", `{"how": "spin"}`, `"position":1`)
-	pid := m.awaitFile(m.flaw+".spinning", `\d+`)
-	m.Nodes[0].Kill()
-	awaitEnd(t, pid)
+	launchers := map[string]string{"as it is": ""}
+	if runtime.GOOS == "linux" { // whose kernel ends a worker's group, so that only this shows the library's own watch
+		launchers["in another process group"] = "setsid --wait "
+	}
+	for name, launcher := range launchers {
+		t.Run(name, func(t *testing.T) {
+			m := startMixed(t, func(t *testing.T) language {
+				l := typeScript(t)
+				l.boxes = launcher + l.boxes
+				return l
+			}, 1)
+			m.await("/v1/actors/box/b/trouble", "1", `{"how": "spin"}`, `"position":1`)
+			pid := m.awaitFile(m.flaw+".spinning", `\d+`)
+			m.Nodes[0].Kill()
+			awaitEnd(t, pid)
+		})
+	}
 }
 
 func TestAWorkerThatFillsAPipeLosesNoOutput(t *testing.T) {
