@@ -52,7 +52,7 @@ connect: ## Build bin/keelhaul-connect
 	CGO_ENABLED=0 go build -C connect -trimpath -o ../bin/ ./cmd/keelhaul-connect
 
 connect-test: out/kafka ## Test the connector on real servers; needs PostgreSQL, Java and Maven
-	go test -C connect -count 1 -parallel $(or $(JOBS),4) ./...
+	go test -C connect -count 1 -timeout 30m -parallel $(or $(JOBS),4) ./...
 
 connect-drill: out/kafka ## Follow every fee from Kafka to PostgreSQL while nodes, connectors and the broker are killed
 	go test -C connect ./test -v -timeout 0 -run EveryFee -rounds $(or $(ROUNDS),1) -seed $(or $(SEED),1)

@@ -106,7 +106,7 @@ func (t task) run() result {
 
 func (t task) execute(program string, env []string) result {
 	limit := testLimit
-	if t.whole() {
+	if t.whole() || *race { // under which one long test can take a quarter of an hour
 		limit = packageLimit
 	}
 	cmd := exec.Command(program, "-test.v", "-test.paniconexit0", "-test.timeout", limit.String(), "-test.run", "^("+strings.Join(t.tests, "|")+")$")
