@@ -37,8 +37,8 @@ import (
 // it lives, the store keeps every row that has since been replaced.
 const cutLife = 3 * time.Minute
 
-// ErrNoCut means that this node never took a cut, or has dropped it.
-var ErrNoCut = errors.New("this node does not hold that cut")
+// ErrNoCut means that this node never took a cut, or has dropped it, perhaps for want of room.
+var ErrNoCut = errors.New("this node does not hold that cut; it may have restarted, or have given the cut up since its disk is nearly full")
 
 // Mark commits an entry of that backup epoch at least, and returns the shard's.
 func (s *Session) Mark(ctx context.Context, epoch uint64) (uint64, error) {
@@ -84,7 +84,8 @@ type cut struct {
 	era      uint32 // the shard's
 	view     *disk.Snapshot
 	expiry   *time.Timer
-	users    int // the list of cuts, and each read
+	unlist   func() // from the store's [disk.Holders]
+	users    int    // the list of cuts, and each read
 }
 
 // newCut describes a shard before an entry of that age.
@@ -102,6 +103,7 @@ func (c *cut) serves(epoch uint64) bool {
 
 func (c *cut) leave() {
 	if c.users--; c.users == 0 {
+		c.unlist()
 		c.view.Close()
 	}
 }
@@ -121,7 +123,8 @@ func (cs *Cuts) take(d *replication.Descriptor, meta *pb.Meta, e *pb.Entry) {
 	c.view = cs.db.NewSnapshot(Machine{}.Spans(*d)...)
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
-	c.expiry = time.AfterFunc(cutLife, func() { cs.drop(func(other *cut) bool { return other == c }) })
+	drop := func() { cs.drop(func(other *cut) bool { return other == c }) }
+	c.expiry, c.unlist = time.AfterFunc(cutLife, drop), cs.db.Holders.Add(drop)
 	cs.cuts = append(cs.cuts, c)
 }
 

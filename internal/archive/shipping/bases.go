@@ -21,9 +21,13 @@ import (
 const (
 	// baseRate bounds the bytes of rows that a node reads for bases in a second.
 	baseRate = 64 << 20
-	// pinAtMost is how long a base may keep replaced rows on a disk that is short of room.
+	// pinAtMost is how long a base may keep replaced rows on a disk that was short of room before it began.
 	pinAtMost = time.Minute
+	// restForRoom lets the store free the rows that a base has kept, before the next keeps them again.
+	restForRoom = 30 * time.Second
 )
+
+var errNoRoom = errors.New("it was given up, since the disk is short of room")
 
 // bases uploads the bases of the shards that a node leads, in the background.
 type bases struct {
@@ -103,7 +107,11 @@ func (b *bases) begin(a *archive.Archive, l *replication.Lead, o order, record u
 		select {
 		case lane <- struct{}{}:
 			u.base, u.err = b.upload(ctx, a, l, u.record.Load(), started)
-			<-lane
+			if errors.Is(u.err, errNoRoom) {
+				time.AfterFunc(restForRoom, func() { <-lane })
+			} else {
+				<-lane
+			}
 		case <-ctx.Done():
 			u.err = ctx.Err()
 		}
@@ -118,13 +126,21 @@ func (b *bases) forget(l *replication.Lead) {
 }
 
 func (b *bases) upload(ctx context.Context, a *archive.Archive, l *replication.Lead, record uint64,
-	started int64) (archive.Base, error) {
-	base := archive.Base{Time: b.Now().UTC(), Record: record}
+	started int64) (base archive.Base, err error) {
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	defer func() {
+		if err != nil && ctx.Err() != nil {
+			err = context.Cause(ctx)
+		}
+	}()
+	base = archive.Base{Time: b.Now().UTC(), Record: record}
 	view, err := l.View()
 	if err != nil {
 		return base, err
 	}
 	defer view.Close()
+	defer b.Disk.DB.Holders.Add(func() { giveUp(errNoRoom) })()
 	base.At = view.Position
 	if base.Epoch, err = journal.EpochOf(view.Meta); err != nil {
 		return base, err
@@ -136,7 +152,7 @@ func (b *bases) upload(ctx context.Context, a *archive.Archive, l *replication.L
 		if b.Table().Archive.StartedMs != started {
 			return base, errors.New("the archive has been stopped")
 		} else if b.Disk.NearReserve() && time.Since(began) > pinAtMost {
-			return base, errors.New("it was given up, since the disk is short of room")
+			return base, errNoRoom
 		}
 		if page, next, err = b.read(view, page[:0], next); err != nil {
 			return base, err

@@ -182,7 +182,7 @@ func (m *Manifest) writeShard(ctx context.Context, store Store, s *Shard, progre
 func (k *copier) fetch(ctx context.Context, request api.CutPage, holder, slowPages int) (page api.Rows, slow bool, err error) {
 	urls := k.of(request.Cut)
 	if len(urls) == 0 {
-		return nil, false, errors.New("every node that took the cut is out of reach, or has restarted; take the backup again")
+		return nil, false, errors.New("every node that took the cut is out of reach, has restarted, or has given it up since its disk is nearly full; take the backup again")
 	}
 	url := urls[holder%len(urls)]
 	if slow, err := k.cluster.postRows(ctx, slowPages/len(urls), url+"/v1/backup/rows", request, &page); err != nil {

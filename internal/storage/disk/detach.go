@@ -46,8 +46,8 @@ func (a *attached) rebase(w *memtable.Window, t *tree) {
 	for _, s := range a.matching(func(v memtable.View) bool { return v.Over(w) }) {
 		if top, old, open := s.parts(); open {
 			old.runs.Release()
-			tree := t.snapshot()
-			s.replace(top, snapshotFiles{treeReader: tree}, tree.release)
+			tree, release := t.snapshot()
+			s.replace(top, snapshotFiles{treeReader: tree}, release)
 		}
 	}
 }

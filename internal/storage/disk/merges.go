@@ -48,10 +48,10 @@ type merger struct {
 // run returns when the disk fails or ctx ends, which only its closing or failure may do.
 func (m merger) run(ctx context.Context) {
 	for ctx.Err() == nil && m.space.failure.Err() == nil {
-		room := m.room()
+		room, pinned := m.room(), m.tree.pinned()
 		worked, err := m.step(ctx, room)
 		if wake.Up(m.reshaped); !worked && err == nil {
-			err = m.rest(ctx, room)
+			err = m.rest(ctx, pinned)
 		}
 		if ctx.Err() == nil {
 			m.space.failure.failStore(err)
@@ -97,8 +97,8 @@ func (m merger) adoptFile(ctx context.Context, room runs.Room) error {
 // mayAdopt lets the adoption go on within the reserve, since each step frees as much as it writes.
 // But under a snapshot there must be room for a second copy of all.
 func (m merger) mayAdopt(room runs.Room) bool {
-	if room.Pinned {
-		return uint64(room.Bytes) >= m.tree.db.Metrics().Table.Local.LiveSize
+	if m.tree.pinned() {
+		return uint64(room.Lasting) >= m.tree.db.Metrics().Table.Local.LiveSize
 	}
 	return uint64(room.Bytes) >= m.space.buffer
 }
@@ -108,9 +108,9 @@ func (m merger) mustSave(room runs.Room) bool {
 	return unsaved >= m.space.buffer || unsaved > 0 && room.Short
 }
 
-func (m merger) rest(ctx context.Context, room runs.Room) error {
+func (m merger) rest(ctx context.Context, pinned bool) error {
 	var due <-chan time.Time
-	if m.tree.runs.Unsaved() > 0 || room.Pinned {
+	if m.tree.runs.Unsaved() > 0 || pinned || m.tree.pinned() {
 		due = time.After(saveRunsAfter)
 	}
 	select {
@@ -123,18 +123,26 @@ func (m merger) rest(ctx context.Context, room runs.Room) error {
 }
 
 // room allows a step half of what is free, since it writes before it frees, and a full disk stops the node.
-// A snapshot may be open for hours and keeps every file that it saw, so then the reserve is left alone.
+// A snapshot may be open for hours and keeps every file that it saw, so what replaces those must not bring the disk near its reserve.
 func (m merger) room() runs.Room {
 	copying := uint64(m.space.spending.copying.Load()) // first, or a write that ends in between would count in neither
 	usage, err := m.space.spare()
 	if err != nil {
-		return runs.Room{Bytes: math.MaxInt64}
+		return runs.Room{Bytes: math.MaxInt64, Lasting: math.MaxInt64}
 	}
-	free, pinned := usage.AvailBytes-min(usage.AvailBytes, copying), m.tree.db.Metrics().Snapshots.Count > 0
-	if pinned {
-		free -= min(free, ampleFrom(usage, m.space.buffer))
+	free, reserve := usage.AvailBytes-min(usage.AvailBytes, copying), reserveOf(usage, m.space.buffer)
+	return runs.Room{
+		Bytes: int64(free / 2), Lasting: int64(free-min(free, reserve/4*5)) / 2,
+		Short: usage.AvailBytes < 2*reserve, Pressed: nearReserve(usage, m.space.buffer),
 	}
-	return runs.Room{Bytes: int64(free / 2), Short: usage.AvailBytes < 2*reserveOf(usage, m.space.buffer), Pressed: nearReserve(usage, m.space.buffer), Pinned: pinned}
+}
+
+// mayPurge reports whether there is room for a file, which under a snapshot may free none.
+func (m merger) mayPurge(room runs.Room) bool {
+	if m.tree.pinned() {
+		return room.Lasting >= int64(m.space.buffer/2)
+	}
+	return room.Bytes >= int64(m.space.buffer/2)
 }
 
 // purge first waits for the adoption, since a run may hide a row beneath that Pebble takes to be live.
@@ -150,7 +158,7 @@ func (m merger) purge(ctx context.Context, spans []Span) error {
 				if err := m.tree.saveRuns(); err != nil {
 					return err
 				}
-			case !m.tree.beneath() && room.Bytes >= int64(m.space.buffer/2):
+			case !m.tree.beneath() && m.mayPurge(room):
 				return nil
 			case !wake.After(ctx, time.Second):
 				return ctx.Err()

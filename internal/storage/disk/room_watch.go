@@ -39,7 +39,12 @@ func (w *roomWatcher) run(ctx context.Context, tell func(ident.Room)) {
 	s := w.space
 	defer s.spending.measured.Store(nil)
 	for counted := w.store.log.Written(); s.failure.Err() == nil; {
-		s.spending.renew(s.spare())
+		spare, err := s.spare()
+		s.spending.renew(spare, err)
+		if err == nil && w.store.Holders.review(spare, s.buffer) {
+			s.env.Log.Warn("gave up a backup's cuts or a base of the archive, since the rows that it keeps would hold turns back; make room",
+				"free_mib", spare.AvailBytes>>20)
+		}
 		written := w.store.log.Written()
 		s.spending.logged.Add(int64(written - counted))
 		counted = written

@@ -36,6 +36,8 @@ type Reader interface {
 // Store is a [Reader] of the latest rows, and the way to write them. It also holds the
 // entries of Raft's logs, which are no rows: see entries.go.
 type Store struct {
+	Holders Holders
+
 	recent   *memtable.Table
 	tree     *tree
 	flusher  *flusher // nil if all writes stay in memory

@@ -47,10 +47,10 @@ func (s *Store) NewSnapshot(spans ...Span) *Snapshot {
 	}
 	for {
 		view := s.recent.View()
-		tree := s.tree.snapshot()
+		tree, release := s.tree.snapshot()
 		snapshot := &Snapshot{
 			spans: spans, attached: &s.attached,
-			recent: view.Clone(), files: snapshotFiles{treeReader: tree}, release: []func(){tree.release},
+			recent: view.Clone(), files: snapshotFiles{treeReader: tree}, release: []func(){release},
 		}
 		s.attached.add(snapshot) // first, so that it misses the end of no flush
 		outdated := view.Outdated()

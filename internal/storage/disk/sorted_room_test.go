@@ -97,6 +97,35 @@ func TestMergesLeaveTheReserveWhileASnapshotKeepsTheirInputs(t *testing.T) {
 	})
 }
 
+// The snapshot keeps half of the disk, so its runs cannot be merged. Meanwhile a few rows are replaced by thrice the disk's size.
+func TestRowsThatAreReplacedBesideASnapshotTakeNoRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		onTightDisk(t, vfs.NewMem(), func(d *Disk) {
+			heads := func(first, rows byte) {
+				b := d.DB.NewBatch()
+				for row := range rows {
+					value := make([]byte, 64<<10)
+					rand.Read(value)
+					b.Set([]byte{KindHead, row / 2, row, first}, value)
+				}
+				b.commitUnlogged()
+				must(t, errors.Join(b.Close(), d.flusher.flush()))
+				time.Sleep(time.Second)
+			}
+			for round := range byte(4) {
+				heads(round, 128)
+			}
+			time.Sleep(time.Minute)
+			backup := d.DB.NewSnapshot()
+			defer backup.Close()
+			defer d.DB.Holders.Add(func() { t.Error("the backup has had to give way") })()
+			for range 192 {
+				heads(0, 16)
+			}
+		})
+	})
+}
+
 func TestAdoptionLeavesTheReserveWhileASnapshotKeepsTheRowsBeneath(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		folder := vfs.NewMem()

@@ -80,17 +80,21 @@ func (t *tree) NewIter(s Span) (memtable.Base, error) {
 }
 
 // snapshot returns the rows as they are now. The caller releases them.
-func (t *tree) snapshot() treeReader {
+func (t *tree) snapshot() (_ treeReader, release func()) {
 	defer t.latest.hold()()
 	for {
 		view := t.runs.View()
 		r := treeReader{t.db.NewSnapshot(), view}
 		if !t.mayHaveAdoptedSince(view) {
-			return r
+			unpin := view.Pin()
+			return r, func() { unpin(); r.release() }
 		}
 		r.release()
 	}
 }
+
+// pinned reports whether any snapshot is open.
+func (t *tree) pinned() bool { return t.db.Metrics().Snapshots.Count > 0 }
 
 func (t *tree) mayHaveAdoptedSince(v *runs.View) bool { return v.Beneath() && !t.runs.Latest(v) }
 

@@ -26,6 +26,7 @@ type file struct {
 	bounds   Span // of all its rows, in a piece or not
 
 	users      atomic.Int64 // its pieces in views
+	pins       atomic.Int64 // and in those that are held for long: see [View.Pin]
 	rootPage   slot
 	descriptor *list.Element // guarded by the store's descriptors
 	purged     uint64        // the last purge that it is known to owe nothing; guarded by the store's working

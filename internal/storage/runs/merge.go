@@ -68,8 +68,10 @@ func (s *Store) debtOf(v *View) (most int) {
 
 // plan begins a merge in each tier that has enough runs which are in none.
 func (s *Store) plan(v *View, room Room) {
-	for kind, runs := range &v.kinds {
-		if s.cfg.mutable(kind) && !slices.ContainsFunc(s.merges, func(m *merge) bool { return m.kind == kind }) && s.dueForFullMerge(kind, runs, room) {
+	for kind := range kinds {
+		runs := s.affordable(v, kind, room)
+		busy := slices.ContainsFunc(runs, func(r *run) bool { return s.merging(kind, r) })
+		if s.cfg.mutable(kind) && !busy && s.dueForFullMerge(kind, runs, room) {
 			s.merges, s.fullMerges[kind] = append(s.merges, s.newMerge(kind, runs)), time.Now()
 		}
 		fan := s.cfg.Fan(byte(kind))
@@ -98,7 +100,7 @@ func (s *Store) dueForFullMerge(kind int, runs stack, room Room) bool {
 		newer += r.bytes()
 	}
 	rest := time.Minute + time.Duration(oldest/shortMergeRate)*time.Second
-	return newer >= max(oldest, 4*s.cfg.FileBytes) || room.Short && !room.Pinned && time.Since(s.fullMerges[kind]) >= rest
+	return newer >= max(oldest, 4*s.cfg.FileBytes) || room.Short && runs.pinnedFrom(nil) == 0 && time.Since(s.fullMerges[kind]) >= rest
 }
 
 func (s *Store) merging(kind int, r *run) bool {
@@ -124,8 +126,8 @@ type Room struct {
 	Short bool // so files with few dead rows are worth rewriting
 	// Pressed says that turns are held back, or soon will be, so that dead rows are worth looking for: see survey.go.
 	Pressed bool
-	// Pinned says that a view is held for long, so that a step may free nothing. A whole merge must then fit.
-	Pinned bool
+	// Lasting is how much may be written in place of files that stay: see [View.Pin].
+	Lasting int64
 }
 
 // Step writes one file of the smallest merges that are due, or else rewrites one that is largely dead.
@@ -139,36 +141,36 @@ func (s *Store) Step(ctx context.Context, room Room) (worked bool, err error) {
 			return true, err
 		}
 	}
-	surveying := room.Pressed && !room.Pinned
-	if surveying && s.Debt() == 0 {
+	if room.Pressed && s.Debt() == 0 {
 		if worked, err = s.surveyOne(ctx, v, room); worked {
 			return true, err
 		}
 	}
 	s.pacer.earn(len(s.merges), 0)
 	s.plan(v, room)
-	if next := s.choose(room); len(next) > 0 {
+	if next := s.choose(v, room); len(next) > 0 {
 		return true, s.advanceAll(ctx, v, next)
 	}
-	if worked, err = s.reclaim(ctx, v, room); worked || !surveying {
+	if worked, err = s.reclaim(ctx, v, room); worked || !room.Pressed {
 		return worked, err
 	}
 	return s.surveyOne(ctx, v, room)
 }
 
 // choose gives the smallest merge, or several if one at a time is too slow, as far as they fit the room together.
-func (s *Store) choose(room Room) (chosen []*merge) {
+func (s *Store) choose(v *View, room Room) (chosen []*merge) {
 	slices.SortStableFunc(s.merges, func(a, b *merge) int { return cmp.Compare(a.bytes, b.bytes) })
 	most := 1
 	if s.behindBy(sharedSlacks) {
 		most = s.cfg.Mergers
 	}
 	for _, m := range s.merges {
-		needs := m.bytes
-		if !room.Pinned {
-			needs = min(needs, s.cfg.FileBytes)
+		pinned := m.pinnedIn(v)
+		if pinned > room.Lasting {
+			continue
 		}
-		if room.Bytes -= needs; room.Bytes < 0 {
+		room.Lasting -= pinned
+		if room.Bytes -= min(m.bytes, s.cfg.FileBytes); room.Bytes < 0 {
 			break
 		}
 		if chosen = append(chosen, m); len(chosen) >= most {

@@ -50,9 +50,12 @@ func (s *Store) purgeOne(ctx context.Context, spans []Span, number uint64) (work
 func (s *Store) reclaim(ctx context.Context, v *View, room Room) (worked bool, err error) {
 	var best *sieve
 	// A merge frees a file only once it is past all of it, and may not have the room to get there.
-	tight := !room.Pinned && room.Bytes < 3*s.cfg.FileBytes
+	tight := room.Bytes < 3*s.cfg.FileBytes
 	placements, most := v.placements(), int64(blockSize) // a piece's size is no more exact
 	for p, r := range v.pieces() {
+		if p.file.pinned() {
+			continue
+		}
 		live := placements[p.file].bytes()
 		dead := p.file.size - live
 		if dead > most && live <= room.Bytes && (dead >= live || room.Short && 7*dead >= live) && (tight || !s.merging(p.kind(), r)) {

@@ -22,7 +22,7 @@ type survey struct {
 	number   uint64 // of the last that has begun
 	underWay bool
 	commits  uint32        // of the kind, when it did
-	complete bool          // no file was passed over for want of room
+	complete bool          // no file was passed over for want of room, or for a pin
 	took     time.Duration // its steps, so far
 	next     time.Time
 }
@@ -56,6 +56,10 @@ func (s *Store) surveyOne(ctx context.Context, v *View, room Room) (worked bool,
 }
 
 func (s *Store) siftIfWorthIt(ctx context.Context, v *View, r *run, f *file, room Room) error {
+	if f.pinned() {
+		s.surveys[kindOf(f.bounds.Start)].complete = false
+		return nil
+	}
 	all := []Span{f.bounds}
 	live, err := newSieve(v, r, f, all).liveBytes(ctx)
 	if err != nil || f.size-live < max(f.size/worthSifting, blockSize) {
