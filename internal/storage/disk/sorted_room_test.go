@@ -119,8 +119,8 @@ func TestRowsThatAreReplacedBesideASnapshotTakeNoRoom(t *testing.T) {
 			backup := d.DB.NewSnapshot()
 			defer backup.Close()
 			defer d.DB.Holders.Add(func() { t.Error("the backup has had to give way") })()
-			for range 192 {
-				heads(0, 16)
+			for range 96 {
+				heads(0, 32)
 			}
 		})
 	})
