@@ -115,16 +115,19 @@ func explainArchive(ctx context.Context, store backup.Store, err error) error {
 func archiveExtractCommand(term *terminal) *cobra.Command {
 	var f cutFlags
 	var o backup.Options
+	erasures := laterErasures{extracts: true}
 	cmd := &cobra.Command{
 		Use:   "extract PLACE BACKUP --at TIME",
 		Short: "Write one cut of an archive as a backup",
 		Long: `Extract rebuilds a cut, and writes it to the place BACKUP. That proves that the cut can
-be restored, and keeps it beyond --keep. It needs no cluster.`,
+be restored, and keeps it beyond --keep. It needs no cluster. A backup does not know of
+later erasures, so an earlier cut than the latest needs --later-erasures undo if it has any.`,
 		Example: "  keelhaul archive extract s3://west/parcelwise s3://backups/parcelwise/january --at latest",
 		Args:    cobra.ExactArgs(2),
 	}
 	f.addAt(cmd.Flags())
 	f.addScratch(cmd.Flags())
+	erasures.addFlag(cmd.Flags())
 	cmd.Flags().IntVar(&o.Parallel, "parallel", backup.DefaultParallel, "how many shards and files to work on at once")
 	_ = cmd.MarkFlagRequired("at")
 	return onArchive(cmd, func(ctx context.Context, a *archive.Archive, args []string) error {
@@ -135,6 +138,9 @@ be restored, and keeps it beyond --keep. It needs no cluster.`,
 			return usagef("--parallel must be at least 1")
 		}
 		cut, err := findCut(ctx, term.log, a, f)
+		if err == nil && !f.at.Equal(archive.Latest) { // that is like any backup which is taken now
+			err = erasures.before(ctx, term.log, a, cut.Cut.Until)
+		}
 		if err != nil {
 			return err
 		}

@@ -23,6 +23,10 @@ type laterErasures struct {
 	choice  string // empty, or one of the two below
 	archive *archive.Archive
 	cut     *archive.Record
+	// extracts is for a command that opens no cluster, and so can repeat none.
+	extracts bool
+	// noneThrough is the record as far as which the archive has been found to have none, or zero if that is unknown.
+	noneThrough uint64
 }
 
 const repeatErasures, undoErasures = "repeat", "undo"
@@ -31,22 +35,36 @@ const repeatErasures, undoErasures = "repeat", "undo"
 const erasuresAtOnce = 64
 
 func (e *laterErasures) addFlag(flags *pflag.FlagSet) {
-	flags.Func("later-erasures", "with --at, `repeat` the erasures that came after the cut, or undo them",
-		func(text string) error {
-			if e.choice = text; text != repeatErasures && text != undoErasures {
-				return errors.New(`must be "repeat" or "undo"`)
-			}
-			return nil
-		})
+	usage, allowed := "with --at, `repeat` the erasures that came after the cut, or undo them", `"repeat" or "undo"`
+	if e.extracts {
+		usage, allowed = "`undo` the erasures that came after the cut", `"undo"`
+	}
+	flags.Func("later-erasures", usage, func(text string) error {
+		if e.choice = text; text != undoErasures && (text != repeatErasures || e.extracts) {
+			return errors.New("must be " + allowed)
+		}
+		return nil
+	})
 }
 
-func (e *laterErasures) each(ctx context.Context, visit func(api.LostEffect)) error {
-	return replay.Lost(ctx, e.archive, e.cut, backup.DefaultParallel, func(effect api.LostEffect) error {
+// each returns the last record that it has read.
+func (e *laterErasures) each(ctx context.Context, visit func(api.LostEffect)) (uint64, error) {
+	newest, err := e.archive.Newest(ctx)
+	if err != nil {
+		return 0, err
+	}
+	search := replay.Search{Cut: e.cut}
+	return newest.Number, search.Continue(ctx, e.archive, newest, backup.DefaultParallel, func(effect api.LostEffect) error {
 		if effect.Erased {
 			visit(effect)
 		}
 		return nil
 	})
+}
+
+// addTo has a standby look on from where [laterErasures.before] has stopped, since its primary may still run.
+func (e *laterErasures) addTo(request *api.Promote) {
+	request.NoErasureThrough, request.IgnoreLaterErasures = e.noneThrough, e.noneThrough == 0
 }
 
 // before fails if the cut at a time would undo an erasure, and the operator has not chosen. It does not stop at damage
@@ -58,13 +76,16 @@ func (e *laterErasures) before(ctx context.Context, log io.Writer, a *archive.Ar
 	}
 	var last string
 	found := 0
-	err = e.each(ctx, func(effect api.LostEffect) { found, last = found+1, effect.Actor })
+	through, err := e.each(ctx, func(effect api.LostEffect) { found, last = found+1, effect.Actor })
+	advice := "Add --later-erasures repeat, or if they are the mistake, --later-erasures undo"
+	if e.extracts {
+		advice = "Add --later-erasures undo, and repeat them whenever that backup is restored"
+	}
 	switch gaps, _ := errors.AsType[replay.Gaps](err); {
 	case found > 0:
 		return api.Errorf(api.CodeConflict, "nothing was done: the archive has %s from after that cut, such as of %q, "+
-			"whose data would be served again. `keelhaul archive lost PLACE --at %s` lists them. Add "+
-			"--later-erasures repeat, or if they are the mistake, --later-erasures undo",
-			count(found, "erasure"), last, archive.Stamp(cut.Cut.Until))
+			"whose data would be served again. `keelhaul archive lost PLACE --at %s` lists them. %s",
+			count(found, "erasure"), last, archive.Stamp(cut.Cut.Until), advice)
 	case len(gaps) > 0:
 		return api.Errorf(api.CodeConflict, "nothing was done: actors may have been erased after that cut, and %v. "+
 			"Add --later-erasures undo, and repeat the erasures of those times from your own list", gaps)
@@ -72,6 +93,7 @@ func (e *laterErasures) before(ctx context.Context, log io.Writer, a *archive.Ar
 		fmt.Fprintf(log, "Not all erasures after the cut can be listed: %v. Repeat them from your own list.\n", err)
 		return nil
 	}
+	e.noneThrough = through
 	return err
 }
 
@@ -89,7 +111,7 @@ func (e *laterErasures) after(ctx context.Context, conn *connection, log io.Writ
 	var erasing errgroup.Group
 	erasing.SetLimit(erasuresAtOnce)
 	found := 0
-	unread := e.each(ctx, func(effect api.LostEffect) {
+	_, unread := e.each(ctx, func(effect api.LostEffect) {
 		found++
 		erasing.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, conn.timeout)

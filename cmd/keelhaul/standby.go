@@ -200,7 +200,7 @@ A primary that still writes to the archive is sealed off only by --await-primary
 	flags.BoolVar(&request.AwaitPrimary, "await-primary", false, "open once the primary is sure to have stopped")
 	flags.BoolVar(&request.PrimaryIsDown, "primary-is-down", false, "your word that no node of the primary runs")
 	flags.BoolVar(&request.ReleaseCalls, "release-calls", false,
-		"let calls leave at once, although some may repeat those of lost turns")
+		"let calls leave at once, as \"calls release --yes\" does")
 	flags.StringVar(&request.Replaces, "replaces", "", "the `id` of the primary, which must be this standby's")
 	flags.DurationVar(&wait, "wait", 10*time.Minute, "how long to wait for the checks, and then for the cluster to serve")
 	cut.addAt(flags)
@@ -234,6 +234,9 @@ A primary that still writes to the archive is sealed off only by --await-primary
 				return fmt.Errorf("nothing was done, since this command cannot look for erasures after the cut in %s: "+
 					"%w; to go on without, add --later-erasures undo", s.Place, err)
 			}
+		}
+		if request.AtMs != 0 && s.ClusterVersion >= api.LaterErasuresVersion {
+			erasures.addTo(&request)
 		}
 		return promote(cmd.Context(), conn, term, request, wait, &erasures)
 	}
@@ -283,6 +286,8 @@ func promote(ctx context.Context, conn *connection, term *terminal, request api.
 	}
 	if cluster.CallsHeld != "" {
 		fmt.Fprintln(term.log, heldNotice)
+	} else if request.ReleaseCalls {
+		warnOfLateCalls(ctx, conn, term.log)
 	}
 	noteHeldServices(ctx, conn, term.log)
 	fmt.Fprintf(term.log, "`keelhaul archive lost %s --at %s` lists the erasures and calls that this cluster has "+

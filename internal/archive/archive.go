@@ -9,7 +9,8 @@
 //	pins/        the cuts that promotions are about to seal
 //	marks/       by which a node knows that it sees the place that the others do
 //	write-probe  by which a node tests its way to the store
-//	standby      by which a standby asks the cluster to agree to it
+//	standbys/    by which a standby asks the cluster to agree to it
+//	standby      the same, for a cluster below [LeaseVersion]
 //	stopped/     by which a standby learns that the cluster which it has sealed off works no more
 //
 // Only records count. Each is created under the next number, which one writer wins, and only after all that it
@@ -224,16 +225,26 @@ func Sees(ctx context.Context, store objects.Store, mark string) error {
 	return err
 }
 
-const standbyFile = "standby"
+// A request stays in the place after its standby is gone. So it is named by the mark of the start that it is meant for,
+// and only a standby that still runs can ask an archive that has been started again.
+const standbysDir, unmarkedRequest = "standbys/", "standby"
 
 // AskToFollow tells the archive's cluster that it has a standby. [Record.Followed] is the answer.
-func (a *Archive) AskToFollow(ctx context.Context) error {
-	_, err := a.put(ctx, standbyFile, []byte("A standby follows this archive.\n"))
-	return err
+func (a *Archive) AskToFollow(ctx context.Context, mark string) error {
+	for _, name := range []string{standbysDir + mark, unmarkedRequest} {
+		if _, err := a.put(ctx, name, []byte("A standby follows this archive.\n")); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-// AskedToFollow is false also if the store does not answer.
-func (a *Archive) AskedToFollow(ctx context.Context) bool {
-	_, err := a.read(ctx, standbyFile)
+// AskedToFollow is false also if the store does not answer. Below [LeaseVersion] the standby may name no mark.
+func (a *Archive) AskedToFollow(ctx context.Context, mark string, clusterVersion uint32) bool {
+	name := standbysDir + mark
+	if clusterVersion < LeaseVersion {
+		name = unmarkedRequest
+	}
+	_, err := a.read(ctx, name)
 	return err == nil
 }

@@ -35,6 +35,9 @@ type backupRoutes struct {
 	status  func(*exchange) error // answers with the cluster's
 }
 
+var errOldCommand error = api.Errorf(api.CodeConflict, "this keelhaul command is too old to back up this cluster, "+
+	"and would leave out what a restore needs; use the command of the nodes' release")
+
 // markShard serves POST /v1/backup/mark.
 func (g backupRoutes) markShard(x *exchange) error {
 	var mark api.Mark
@@ -51,14 +54,15 @@ func (g backupRoutes) markShard(x *exchange) error {
 		needed = api.EarlierOriginVersion
 	}
 	if keepsOrigin < needed {
-		return api.Errorf(api.CodeConflict, "this keelhaul command is too old to back up this cluster, and would leave out what a restore needs; "+
-			"use the command of the nodes' release")
+		return errOldCommand
 	}
 	ctx, cancel := x.workContext()
 	defer cancel()
 	marked, err := g.Backups.Mark(ctx, mark)
 	if err != nil {
 		return err
+	} else if marked.Unconfirmed && keepsOrigin < api.UnconfirmedSettingsVersion {
+		return errOldCommand
 	}
 	return x.respond(marked)
 }

@@ -34,7 +34,8 @@ func (b *backups) Mark(ctx context.Context, m api.Mark) (api.Marked, error) {
 	if err != nil {
 		return marked, api.Errorf(api.CodeUnavailable, "node %s does not host slice %d", b.cfg.Name, m.Slice)
 	}
-	marked.Table = b.directory.Table().Version
+	t := b.directory.Table()
+	marked.Table, marked.Unconfirmed = t.Version, t.Unconfirmed
 	return marked, nil
 }
 
@@ -65,6 +66,7 @@ func originOf(t *placement.Table) api.Origin {
 		Lineage: uint64(t.Lineage()), HoldDatesMs: t.HoldDates(), ServiceHolds: t.ServiceHolds,
 		RetentionMs: cmp.Or(t.RetentionSet, t.Retention).Milliseconds(), LeastRetentionMs: t.LeastRetention.Milliseconds(),
 		AllBreaksDated: t.ClusterVersion >= placement.DatedBackupsVersion && t.AllBreaksDated(),
+		Unconfirmed: t.Unconfirmed,
 	}
 	if t.RetentionSet != 0 {
 		o.FirstRetentionMs = t.Retention.Milliseconds()

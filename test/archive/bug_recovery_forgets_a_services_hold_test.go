@@ -11,25 +11,9 @@ import (
 
 	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/examples/parcelwise/freight"
-	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/test/memcluster"
 	"github.com/keelhaul/keelhaul/test/must"
 )
-
-// recoverWithout has the first node miss some orders, and then be all that a forced recovery has.
-func (s *story) recoverWithout(orders func()) {
-	s.t.Helper()
-	time.Sleep(10 * time.Second)
-	survivor := s.Nodes[0]
-	survivor.PowerOff()
-	time.Sleep(15 * time.Second)
-	s.Nodes[0], s.Nodes[1] = s.Nodes[1], survivor // the first is asked
-	orders()
-	time.Sleep(5 * time.Second)
-	s.Nodes[0], s.Nodes[1] = survivor, s.Nodes[0]
-	s.leaveOneDisk()
-	s.recover(api.Recover{DropArchivedTurns: true})
-}
 
 func TestBugRecoveryKeepsAServicesHoldThatItsSurvivorMissed(t *testing.T) {
 	var debits atomic.Int32

@@ -32,6 +32,10 @@ func TestNoCutUndoesAnErasureUnasked(t *testing.T) {
 	east.awaitCut(place)
 	east.Nodes[0].Kill()
 
+	extract := "archive extract " + place + " " + t.TempDir() + at
+	east.keelhaul(extract, 1, "nothing was done", "1 erasure", "shipment/ann")
+	east.keelhaul(extract+" --later-erasures undo", 0, "Wrote backup")
+
 	restore := "restore " + place + " --nodes 1"
 	for _, c := range []struct {
 		region

@@ -194,3 +194,17 @@ func TestTheLeaseNeedsNoRecorder(t *testing.T) {
 		})
 	}
 }
+
+func TestAStandbyThatIsGoneAsksNoLaterArchive(t *testing.T) {
+	tell(t, nil, func(s *story) {
+		s.start()
+		s.standby(1, 0, nil).Nodes[0].Kill()
+		s.want(http.StatusOK, "", http.MethodPost, "/v1/archive/stop", "", noStandby)
+		s.start()
+		s.cut()
+		time.Sleep(10 * time.Second)
+		s.bucket.Set(membucket.Weather{Silent: true})
+		time.Sleep(archive.LeaseOutlasted)
+		s.charge(time.Second)
+	})
+}

@@ -8,7 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/archive"
 	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/test/membucket"
 )
 
 const settingsPath = "/v1/cluster/settings"
@@ -19,6 +21,21 @@ func (s *story) wantHistory(actor string, kept bool) {
 	if strings.Contains(page, `"settle"`) != kept {
 		s.t.Errorf("the history of %s is %s", actor, page)
 	}
+}
+
+// recoverWithout has the first node miss some orders, and then be all that a forced recovery has.
+func (s *story) recoverWithout(orders func()) {
+	s.t.Helper()
+	time.Sleep(10 * time.Second)
+	survivor := s.Nodes[0]
+	survivor.PowerOff()
+	time.Sleep(15 * time.Second)
+	s.Nodes[0], s.Nodes[1] = s.Nodes[1], survivor // the first is asked
+	orders()
+	time.Sleep(5 * time.Second)
+	s.Nodes[0], s.Nodes[1] = survivor, s.Nodes[0]
+	s.leaveOneDisk()
+	s.recover(api.Recover{DropArchivedTurns: true})
 }
 
 func TestARecoveryTrustsNoSettingUntilItIsConfirmed(t *testing.T) {
@@ -73,6 +90,83 @@ func TestARecoveryTrustsNoSettingUntilItIsConfirmed(t *testing.T) {
 				s.wantHistory("account/a", true)
 				time.Sleep(time.Minute)
 				s.wantHistory("account/a", false)
+			})
+		})
+	}
+}
+
+// The survivor has missed a longer retention. Its cluster lets nothing expire until its settings are confirmed.
+func TestABackupKeepsSettingsUnconfirmed(t *testing.T) {
+	tellWith(t, providePayments, `"retention_ms": 14000`, func(s *story) {
+		s.recoverWithout(func() {
+			s.want(http.StatusOK, "", http.MethodPost, settingsPath, "", `{"retention_ms": 3500000}`)
+		})
+		s.Nodes = s.Nodes[:1]
+		s.send("account/a", "settle", "{}")
+		time.Sleep(2 * time.Minute)
+		if s.wantHistory("account/a", true); s.t.Failed() || s.view().Unconfirmed == nil {
+			s.t.FailNow()
+		}
+		s.want(http.StatusConflict, "too old", http.MethodPost, "/v1/backup/mark?origin=13", "", `{"slice": 0, "epoch": 0}`)
+		s.ReplaceByBackup(new(membucket.Bucket))
+		time.Sleep(2 * time.Minute)
+		if s.view().Unconfirmed == nil {
+			s.t.Error("the restored cluster takes its settings for confirmed")
+		}
+		s.wantHistory("account/a", true)
+	})
+}
+
+func TestAStandbyKeepsItsPrimarysSettingsUnconfirmed(t *testing.T) {
+	tell(t, nil, func(s *story) {
+		s.start()
+		w := s.standby(1, 0, nil)
+		s.recoverWithout(func() {})
+		w.wantAt(s.cut())
+		s.killPrimary()
+		if w.promote(isDown); w.view().Unconfirmed == nil {
+			s.t.Error("the successor takes its settings for confirmed")
+		}
+	})
+}
+
+// The survivor of a recovery has never heard of the standby, and the archive is out of its reach.
+func TestARecoveredPrimaryNeedsALeaseUntilItHasWritten(t *testing.T) {
+	for _, end := range []string{"a promotion", "the archive is back", "the operator's word"} {
+		t.Run(end, func(t *testing.T) {
+			tell(t, nil, func(s *story) {
+				s.start()
+				s.cut()
+				var w *story
+				s.recoverWithout(func() {
+					if end == "a promotion" {
+						w = s.foundStandby(1, 0, nil)
+						time.Sleep(10 * time.Second)
+					}
+					s.bucket.Set(membucket.Weather{Silent: true})
+				})
+				time.Sleep(20 * time.Second)
+				s.wantClosed("until its cluster has written to the archive")
+				s.wantFinding("archive_lease", "may have a standby")
+				switch end {
+				case "a promotion":
+					w.promote(isDown)
+					s.bucket.Set(membucket.Weather{})
+					time.Sleep(time.Minute)
+					s.wantClosed("promoted in place of this one")
+				case "the archive is back":
+					s.bucket.Set(membucket.Weather{})
+					s.cut()
+					time.Sleep(5 * time.Second)
+					s.bucket.Set(membucket.Weather{Silent: true})
+					time.Sleep(archive.LeaseOutlasted)
+					s.charge(time.Second)
+				default:
+					s.want(http.StatusConflict, "--no-standby", http.MethodPost, "/v1/archive/stop", "", "{}")
+					s.want(http.StatusOK, "", http.MethodPost, "/v1/archive/stop", "", noStandby)
+					s.wantReady()
+					s.charge(time.Second)
+				}
 			})
 		})
 	}

@@ -181,7 +181,8 @@ func TestARegionIsRestoredFromS3(t *testing.T) {
 	r.keelhaul(`send shipment/bob carrier_event {"code":"scan"} --id 1 --timeout 1m`, 0)
 	bucket.signal(syscall.SIGCONT)
 	r.awaitCut(place)
-	r.keelhaul("archive extract "+place+" s3://west/extracted --at "+early, 0, "--at "+early, "Wrote backup")
+	r.keelhaul("archive extract "+place+" s3://west/extracted --later-erasures undo --at "+early, 0, "--at "+early,
+		"Wrote backup")
 	r.keelhaul("backup verify s3://west/extracted", 0)
 	r.keelhaul("archive lost "+place+" --at "+early, 0, `"actor":"shipment/ann"`, "Found 1 erasure")
 	r.keelhaul("archive prune "+place, 0, "Deleted")

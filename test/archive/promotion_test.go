@@ -29,7 +29,7 @@ func (s *story) wantRefusal(words, body string) (advised string) {
 	}
 	if found := regexp.MustCompile(`--at (\S+Z)`).FindStringSubmatch(answer); found != nil {
 		at := must.Get(time.Parse(time.RFC3339, found[1]))
-		return fmt.Sprintf(`{"primary_is_down": true, "at_ms": %d}`, at.UnixMilli())
+		return fmt.Sprintf(`{"primary_is_down": true, "at_ms": %d, "ignore_later_erasures": true}`, at.UnixMilli())
 	}
 	return ""
 }

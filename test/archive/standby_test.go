@@ -157,7 +157,7 @@ func (s *story) view() (view api.Cluster) {
 }
 
 func at(cut *archive.Record) string {
-	return fmt.Sprintf(`{"primary_is_down": true, "at_ms": %d}`, cut.Cut.Until.UnixMilli())
+	return fmt.Sprintf(`{"primary_is_down": true, "at_ms": %d, "ignore_later_erasures": true}`, cut.Cut.Until.UnixMilli())
 }
 
 func TestAStandbyServesOnlyOnceItIsPromoted(t *testing.T) {

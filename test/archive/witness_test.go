@@ -4,16 +4,20 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/keelhaul/keelhaul/actor"
+	"github.com/keelhaul/keelhaul/examples/parcelwise/freight"
 	"github.com/keelhaul/keelhaul/internal/archive"
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/storage/objects"
 	"github.com/keelhaul/keelhaul/test/membucket"
+	"github.com/keelhaul/keelhaul/test/memcluster"
 	"github.com/keelhaul/keelhaul/test/must"
 )
 
@@ -196,7 +200,8 @@ func TestACopyForATestNeitherStopsNorOvertakesItsOriginal(t *testing.T) {
 }
 
 func TestAClusterThatRanOnOutlivesACopyThatTookItsArchive(t *testing.T) {
-	for name, frozen := range map[string]bool{"it ran on": false, "it was frozen meanwhile": true} {
+	for _, name := range []string{"it ran on", "its nodes were restarted in turn", "it was frozen meanwhile"} {
+		frozen := name == "it was frozen meanwhile"
 		t.Run(name, func(t *testing.T) {
 			tell(t, nil, func(s *story) {
 				s.start()
@@ -211,7 +216,13 @@ func TestAClusterThatRanOnOutlivesACopyThatTookItsArchive(t *testing.T) {
 				staging.killPrimary()
 				time.Sleep(time.Second)
 				last := must.Get(s.archive.Newest(s.t.Context()))
-				if frozen {
+				if name == "its nodes were restarted in turn" {
+					for _, n := range s.primaries() {
+						n.Kill()
+						n.Start()
+						time.Sleep(8 * time.Second)
+					}
+				} else if frozen {
 					for _, n := range s.primaries() {
 						s.Net.Freeze(ipOf(n))
 					}
@@ -231,6 +242,50 @@ func TestAClusterThatRanOnOutlivesACopyThatTookItsArchive(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The first nodes to return have the directory's majority, and not that of the one shard.
+func TestOldDisksStopThoughTheyWroteARecordWithoutTheirShard(t *testing.T) {
+	memcluster.Run(t, []actor.Definition{freight.Shipments, freight.Accounts}, func(t *testing.T, c *memcluster.Cluster) {
+		s := &story{Cluster: c, t: t, bucket: new(membucket.Bucket)}
+		s.archive = archive.In(s.bucket)
+		for range 5 {
+			c.Add().Config.OpenStore = func(string) (objects.Store, error) { return s.bucket.Remote(nil), nil }
+		}
+		c.Found(5, `"shards": 1`)
+		s.start()
+		s.cut()
+		var routes api.Routes
+		s.Must(json.Unmarshal([]byte(s.want(http.StatusOK, "", http.MethodGet, "/v1/cluster/routes", "", "")), &routes))
+		replicas := routes.Shards[0].Replicas
+		late := func(n *memcluster.Node) bool { return slices.Contains(replicas[:2], n.Config.Name) }
+		var copies []vfs.FS
+		for _, n := range s.Nodes {
+			copies = append(copies, n.CopyDisk())
+		}
+		s.charge(3 * time.Second)
+		s.cut()
+		for i, n := range s.Nodes {
+			n.PowerOff()
+			n.FS = copies[i]
+		}
+		last := must.Get(s.archive.Newest(t.Context()))
+		first := slices.DeleteFunc(slices.Clone(s.Nodes), late)
+		s.Nodes = append(first, slices.DeleteFunc(s.Nodes, func(n *memcluster.Node) bool { return !late(n) })...)
+		s.startPrimary()
+		for _, n := range first {
+			asked := *s
+			asked.Cluster = &memcluster.Cluster{HTTP: s.HTTP, Nodes: []*memcluster.Node{n}}
+			asked.ask(http.MethodPost, "/v1/cluster/vouch", "", "{}")
+		}
+		if time.Sleep(30 * time.Second); must.Get(s.archive.NewestNumber(t.Context())) == last.Number {
+			t.Fatal("they have written no record")
+		}
+		s.Nodes[3].Start()
+		s.Nodes[4].Start()
+		time.Sleep(30 * time.Second)
+		s.wantClosed("its archive has turns")
+	})
 }
 
 func TestDisksThatMissedTheStandbyStopAtItsSeal(t *testing.T) {

@@ -108,7 +108,7 @@ var _ = guard([]safeguard{
 	{
 		name: "standby: a cluster without one does not wait for its bucket",
 		file: "internal/archive/shipping/sentry.go",
-		find: "case !t.Archive.Followed:", put: "case !t.Archive.On() || !BROKEN && !t.Archive.Followed:",
+		find: "case !t.Archive.NeedsLease():", put: "case !t.Archive.On() || !BROKEN && !t.Archive.NeedsLease():",
 		pkg: "test/archive", test: "TestAStandbyCountsOnceItsPrimaryHasAgreed",
 		unseen: noStandby,
 	},
@@ -217,8 +217,8 @@ var _ = guard([]safeguard{
 	{
 		name: "standby: an empty place is no proof that there is no seal",
 		file: "internal/archive/shipping/newest.go",
-		find: "case errors.Is(err, archive.ErrEmpty) && t.Archive.Followed:",
-		put:  "case errors.Is(err, archive.ErrEmpty) && t.Archive.Followed && !BROKEN:",
+		find: "case errors.Is(err, archive.ErrEmpty) && t.Archive.NeedsLease():",
+		put:  "case errors.Is(err, archive.ErrEmpty) && t.Archive.NeedsLease() && !BROKEN:",
 		pkg:  "test/archive", test: "TestAnOldPrimaryThatCannotFindTheSealHostsNothing",
 		unseen: noStandby,
 	},

@@ -82,7 +82,7 @@ func TestAPromotionOpensOrHasChangedNothing(t *testing.T) {
 			}
 			f.bucket.Show(damaged)
 			at := oldest.Until.Add(between(f.rand, 0, newest.From.Sub(oldest.Until)))
-			refused, err := f.orderUnderAFault(api.Promote{PrimaryIsDown: true, AtMs: at.UnixMilli()})
+			refused, err := f.orderUnderAFault(api.Promote{PrimaryIsDown: true, AtMs: at.UnixMilli(), IgnoreLaterErasures: true})
 			f.log.Warn("PROMOTION", "damage", share, "refused", refused)
 			switch sealed := must.Get(archive.In(damaged).Newest(ctx)).Seal != nil; {
 			case err != nil:
@@ -113,7 +113,7 @@ func TestAPrimaryAndItsSuccessorNeverBothAcknowledge(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		weathers := []membucket.Weather{{}, {Silent: true}, {Rand: f.rand, Fails: 0.9}, {SilentToWrites: true}}
 		p.bucket.Set(weathers[p.Seed%4])
-		order := api.Promote{AwaitPrimary: true, AtMs: cut.Cut.Until.UnixMilli()}
+		order := api.Promote{AwaitPrimary: true, AtMs: cut.Cut.Until.UnixMilli(), IgnoreLaterErasures: true}
 		if refused, err := f.orderUnderAFault(order); err != nil || refused {
 			return fmt.Errorf("the promotion was refused: %w", err)
 		}

@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/keelhaul/keelhaul/internal/archive"
@@ -17,12 +18,26 @@ func Lost(ctx context.Context, a *archive.Archive, cut *archive.Record, parallel
 	if err != nil {
 		return err
 	}
+	return (&Search{Cut: cut}).Continue(ctx, a, newest, parallel, tell)
+}
+
+// Search is [Lost] in stages.
+type Search struct {
+	Cut *archive.Record
+	// Through is the last record of which all has been told, with no gap before it. It is zero at first.
+	Through uint64
+}
+
+// Continue goes on as far as the last record. It begins by telling of Through's again.
+func (s *Search) Continue(ctx context.Context, a *archive.Archive, last *archive.Record, parallel int,
+	tell func(api.LostEffect) error) error {
 	all := func(archive.Chunk) bool { return true }
 	var gaps Gaps
-	before := cut
-	err = reader{a, parallel, all}.each(ctx, cut.Number, newest, func(_ context.Context, b batch) error {
+	var before *archive.Record
+	cut := s.Cut
+	err := reader{a, parallel, all}.each(ctx, max(cut.Number, s.Through), last, func(_ context.Context, b batch) error {
 		for _, r := range b.read {
-			gaps, before = gaps.with(before, r), r
+			gaps, before = gaps.with(cmp.Or(before, r), r), r
 		}
 		for i, segment := range b.segments {
 			var fromEpoch uint64 // later records are after the cut, even if a recovery has set their epochs back
@@ -32,6 +47,9 @@ func Lost(ctx context.Context, a *archive.Archive, cut *archive.Record, parallel
 			if err := lostIn(a, segment, fromEpoch, tell); err != nil {
 				return err
 			}
+		}
+		if len(gaps) == 0 {
+			s.Through = b.through
 		}
 		return nil
 	})

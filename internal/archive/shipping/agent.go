@@ -100,7 +100,9 @@ func New(c Config) *Agent {
 		leads: map[ident.Shard]*replication.Lead{},
 	}
 	a.lease = &lease{Config: c}
-	a.renewer = &renewer{Config: c, lease: a.lease, place: a.place, call: a.call, news: make(chan struct{}, 1)}
+	a.renewer = &renewer{
+		Config: c, lease: a.lease, place: a.place, writer: &a.writer, call: a.call, news: make(chan struct{}, 1),
+	}
 	a.renewer.warning.Interval = time.Minute
 	a.sentry = &sentry{Config: c, place: a.place, lease: a.lease}
 	c.Transport.HandleCall(transport.KindArchive, a.handle)
@@ -172,7 +174,7 @@ func (a *Agent) Lead(l *replication.Lead) {
 	if l.Descriptor().Shard == ident.Directory {
 		r := &recorder{
 			Config: a.cfg, lead: l, place: a.place, lease: a.lease, writer: &a.writer,
-			news: a.news, call: a.call,
+			news: a.news, call: a.call, askPeers: a.renewer.borrow,
 		}
 		r.run(l.Context())
 		return
@@ -315,7 +317,11 @@ func (a *Agent) serve(from ident.Node, ask request) (answer, error) {
 		return answer{}, errOtherSettings
 	}
 	if ask.AsksLeave {
-		return a.leave(settings), nil
+		leave := a.leave(settings)
+		if history := a.cfg.Table().History; a.cfg.InMajority() && a.writer.ranOn(history, a.cfg.LeaseSpell()) {
+			leave.RanOn = history
+		}
+		return leave, nil
 	}
 	if ask.Store != nil {
 		router, _ := a.place.of(settings)
@@ -333,7 +339,7 @@ func (a *Agent) serve(from ident.Node, ask request) (answer, error) {
 		a.sentry.heardAt.Store(new(time.Now()))
 		a.renewer.heard(from)
 		if n.Written {
-			a.writer.Store(&writing{ask.History, a.cfg.LeaseSpell(), settings.Followed})
+			a.writer.Store(&writing{ask.History, a.cfg.LeaseSpell(), settings.Followed, true})
 		}
 		a.keeper.hear(settings, n.Shipped)
 		if n.HasCut {

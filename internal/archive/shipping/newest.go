@@ -10,7 +10,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/cluster/recovery"
 )
 
-// errGone is for a cluster that has agreed to a standby. It has written records, and a seal may have gone with them.
+// errGone is for a cluster that may have agreed to a standby. It has then written records, and a seal may have gone with them.
 var errGone = errors.New("the place lacks this cluster's archive, so nothing shows whether a standby has been " +
 	"promoted; bring the place back, or if none has been, see `keelhaul archive stop --help`")
 
@@ -27,7 +27,7 @@ type handedOver struct {
 func (p *place) newest(ctx context.Context, t *placement.Table) (*archive.Archive, *archive.Record, error) {
 	a := p.at(t.Archive)
 	last, err := lastOf(ctx, a, t)
-	if errors.Is(err, archive.ErrNoMark) && t.Archive.Followed {
+	if errors.Is(err, archive.ErrNoMark) && t.Archive.NeedsLease() {
 		return nil, nil, errGone
 	}
 	return a, last, err
@@ -39,7 +39,7 @@ func lastOf(ctx context.Context, a *archive.Archive, t *placement.Table) (*archi
 	const advice = "start an archive in a new place"
 	last, err := a.Newest(ctx)
 	switch {
-	case errors.Is(err, archive.ErrEmpty) && t.Archive.Followed:
+	case errors.Is(err, archive.ErrEmpty) && t.Archive.NeedsLease():
 		return nil, errGone
 	case errors.Is(err, archive.ErrEmpty):
 		return new(archive.Record), nil
@@ -61,7 +61,7 @@ func lastOf(ctx context.Context, a *archive.Archive, t *placement.Table) (*archi
 			"without these nodes; stop them, or stop that history and then %s", last.History, advice)}
 	}
 	// Writers take some seconds to notice that, and their last records name what is gone.
-	if err := a.Sees(ctx, last.Mark); errors.Is(err, archive.ErrNoMark) && t.Archive.Followed {
+	if err := a.Sees(ctx, last.Mark); errors.Is(err, archive.ErrNoMark) && t.Archive.NeedsLease() {
 		return nil, errGone
 	} else if errors.Is(err, archive.ErrNoMark) {
 		return nil, errors.New("the place has only the remains of a deleted archive; delete those too, or " + advice)

@@ -46,6 +46,8 @@ type recorder struct {
 	writer *writer
 	news   *newsboard
 	call   func(context.Context, ident.Node, request) (answer, error)
+	// askPeers is [renewer.borrow].
+	askPeers func(context.Context, *placement.Table)
 
 	mark      string          // of the settings that the rest is for
 	last      *archive.Record // nil unless it is known to be the newest
@@ -129,8 +131,7 @@ func (r *recorder) round(ctx context.Context, settings api.Archiving) (trouble s
 		err = r.record(ctx, a, table, settings)
 	}
 	// With a standby it must stop all the same, since that now follows the copy.
-	if _, found := errors.AsType[diverged](err); found && !settings.Followed &&
-		r.writer.ranOn(table.History, r.LeaseSpell()) {
+	if _, found := errors.AsType[diverged](err); found && !settings.Followed && r.ranOn(ctx, table) {
 		r.overtaken, r.unwritten = true, 0
 		err = fmt.Errorf("a copy of this cluster has taken over its archive (%w); stop the copy, and start an archive "+
 			"in a new place before these nodes restart", err)
@@ -149,6 +150,14 @@ func (r *recorder) round(ctx context.Context, settings api.Archiving) (trouble s
 		go r.heedStandby(ctx, a, settings)
 	}
 	return r.last.Trouble
+}
+
+// ranOn is [writer.ranOn] for the whole cluster: this node may have restarted while its peers ran on.
+func (r *recorder) ranOn(ctx context.Context, table *placement.Table) bool {
+	if !r.writer.ranOn(table.History, r.LeaseSpell()) {
+		r.askPeers(ctx, table)
+	}
+	return r.writer.ranOn(table.History, r.LeaseSpell())
 }
 
 // probe fails if the shards' logs lack what the archive has.
@@ -199,11 +208,12 @@ func (r *recorder) confirmSeal(ctx context.Context, settings api.Archiving) erro
 }
 
 // heedStandby agrees to one that has asked. The nodes have just heard of a record, so each has a lease.
+// That record claims no standby, so no seal can follow it, and it also ends [api.Archiving.MayBeFollowed].
 func (r *recorder) heedStandby(ctx context.Context, a *archive.Archive, settings api.Archiving) {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
-	if a.AskedToFollow(ctx) {
-		settings.Followed = true
+	settings.Followed = a.AskedToFollow(ctx, settings.Mark, r.Table().ClusterVersion)
+	if settings.NeedsLease() {
 		_ = r.Configure(ctx, settings) // or a later round will
 	}
 }
@@ -281,7 +291,8 @@ func (r *recorder) record(ctx context.Context, a *archive.Archive, table *placem
 	}
 	r.lease.renew(began, 0)
 	r.last, r.lastAt, r.origin = &d.Record, time.Now(), origin
-	r.writer.Store(&writing{table.History, r.LeaseSpell(), settings.Followed})
+	spell := r.LeaseSpell()
+	r.writer.Store(&writing{table.History, spell, settings.Followed, d.MadeCut() || r.writer.ranOn(table.History, spell)})
 	r.newcomer, r.overtaken, r.unwritten = newcomer{}, false, 0
 	r.announce(r.lead.Context())
 	return nil

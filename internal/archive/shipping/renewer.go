@@ -29,9 +29,10 @@ const (
 // nor on the directory or the archive's schedule.
 type renewer struct {
 	Config
-	lease *lease
-	place *place
-	call  func(context.Context, ident.Node, request) (answer, error)
+	lease  *lease
+	place  *place
+	writer *writer
+	call   func(context.Context, ident.Node, request) (answer, error)
 
 	recorder atomic.Uint64 // the node that has last announced a record
 	news     chan struct{}
@@ -51,15 +52,18 @@ func (r *renewer) keepBorrowing(ctx context.Context) {
 	for {
 		changed, t := r.Changed(), r.Table()
 		var again <-chan time.Time
-		if t != nil && t.Archive.On() && !stopped(t) && r.lease.age(t.Archive) >= borrowEvery {
+		archives := t != nil && t.Archive.On() && !stopped(t)
+		if archives && r.lacks(t) {
 			r.borrow(ctx, t)
 		}
 		switch {
-		case t == nil || !needsLease(t):
-		case r.lease.holds(t.Archive):
-			again = time.After(borrowEvery)
-		default:
+		case !archives:
+		case needsLease(t) && !r.lease.holds(t.Archive):
 			again = time.After(lookAgainSoon)
+		case !r.writer.ranOn(t.History, r.LeaseSpell()):
+			again = time.After(peerTimeout)
+		default:
+			again = time.After(borrowEvery)
 		}
 		select {
 		case <-again:
@@ -71,7 +75,13 @@ func (r *renewer) keepBorrowing(ctx context.Context) {
 	}
 }
 
-// borrow returns once the node's lease is young, or its peers have answered.
+// lacks reports whether a peer may have a younger lease, or know that the cluster has run on since its last cut.
+// No record tells a node of that if it restarts while the archive is away.
+func (r *renewer) lacks(t *placement.Table) bool {
+	return r.lease.age(t.Archive) >= borrowEvery || !r.writer.ranOn(t.History, r.LeaseSpell())
+}
+
+// borrow returns once the node lacks nothing, or its peers have answered.
 func (r *renewer) borrow(ctx context.Context, t *placement.Table) {
 	peers := slices.DeleteFunc(slices.Clone(t.Members), func(m placement.Member) bool {
 		return m.ID == r.Self || !r.Alive(m.ID)
@@ -91,11 +101,14 @@ func (r *renewer) borrow(ctx context.Context, t *placement.Table) {
 			if err == nil && a.LeaseAge != nil {
 				r.lease.renew(asked, *a.LeaseAge)
 			}
+			if err == nil && a.RanOn == t.History && a.RanOn != 0 && r.LeaseSpell() == asked.spell {
+				r.writer.Store(&writing{t.History, asked.spell, t.Archive.Followed, true})
+			}
 			answered <- struct{}{}
 		}()
 	}
 	for range peers {
-		if <-answered; r.lease.age(t.Archive) < borrowEvery {
+		if <-answered; !r.lacks(t) {
 			return
 		}
 	}

@@ -22,7 +22,7 @@ const (
 
 // sentry keeps a node from hosting once a standby may have sealed the archive. Both clusters would
 // otherwise fire the same timers, and make the same calls. It does nothing until the cluster has agreed
-// to have a standby, before which none can be promoted.
+// to have a standby, before which none can be promoted, or may have forgotten that it has.
 //
 //   - A node hosts only while it has a [lease]. So a region that returns or wakes stays silent,
 //     and one that has lost the archive falls silent in time.
@@ -57,7 +57,7 @@ func (s *sentry) successor(settings api.Archiving) string {
 // stopped reports whether the table says that the cluster is to host nothing, whatever the archive has from now on.
 func stopped(t *placement.Table) bool { return t.Archive.Successor != "" || t.Diverged() }
 
-func needsLease(t *placement.Table) bool { return t.Archive.Followed && !stopped(t) }
+func needsLease(t *placement.Table) bool { return t.Archive.NeedsLease() && !stopped(t) }
 
 func (s *sentry) mayHost(t *placement.Table) bool {
 	switch {
@@ -65,7 +65,7 @@ func (s *sentry) mayHost(t *placement.Table) bool {
 		return true
 	case stopped(t) || s.successor(t.Archive) != "":
 		return false
-	case !t.Archive.Followed:
+	case !t.Archive.NeedsLease():
 		return true
 	}
 	return s.lease.holds(t.Archive)
@@ -94,6 +94,9 @@ func (s *sentry) mayStop(t *placement.Table, asked api.StopArchive) error {
 		return api.Errorf(api.CodeConflict, "this cluster has had a standby, and without its archive would go on "+
 			"working beside one that is promoted; see that none has been, empty the standbys' nodes, and add "+
 			"--no-standby")
+	case settings.NeedsLease() && !asked.NoStandby:
+		return api.Errorf(api.CodeConflict, "this cluster has not written to its archive since its recovery, and may "+
+			"have a standby that the survivors never heard of; see that it has none, and add --no-standby")
 	}
 	return nil
 }
@@ -110,6 +113,7 @@ func (s *sentry) run(ctx context.Context) {
 			_ = inTime(ctx, &patience, func(ctx context.Context) error { return s.look(ctx, t) })
 		}
 		if settings.Successor = s.successor(settings); settings.Successor != "" {
+			settings.Followed = true
 			_ = s.Configure(ctx, settings) // it is repeated until the table has it
 		}
 	}

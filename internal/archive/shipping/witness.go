@@ -47,6 +47,8 @@ type writing struct {
 	history  ident.History
 	spell    uint64 // of the node's majority lease
 	followed bool   // by a standby
+	// cut says that one of those records had a cut. Any other may have been made without a look at the shards' logs.
+	cut bool
 }
 
 func (w *writer) is(h ident.History) bool {
@@ -60,10 +62,11 @@ func (w *writer) isFollowed(h ident.History) bool {
 	return seen != nil && seen.history == h && seen.followed
 }
 
-// ranOn reports whether the node has also been in its majority ever since, and so has not been put back or replaced.
+// ranOn reports whether it has also made a cut, and the node has been in its majority ever since it learnt that.
+// The cluster has then not been put back or replaced.
 func (w *writer) ranOn(h ident.History, spell uint64) bool {
 	seen := w.Load()
-	return seen != nil && seen.history == h && seen.spell == spell
+	return seen != nil && seen.history == h && seen.spell == spell && seen.cut
 }
 
 // newcomer decides when a cluster that has just started, or been recovered, may add to its archive. It may be a copy

@@ -68,6 +68,7 @@ type Agent struct {
 	loading chan struct{} // bounds the parts of bases that are in memory
 
 	coordinators atomic.Int32
+	erasures     erasureSearch
 
 	mu        sync.Mutex
 	followers map[*follower]bool
@@ -265,7 +266,7 @@ func (a *Agent) Status(ctx context.Context) (api.StandbyStatus, error) {
 		return api.StandbyStatus{}, err
 	}
 	status := api.StandbyStatus{Standby: t.Standby, State: api.StandbyPromoted, Shards: len(t.Shards)}
-	status.Edges = nil
+	status.Edges, status.ClusterVersion = nil, t.ClusterVersion
 	if !t.StandsBy() {
 		return status, nil
 	}

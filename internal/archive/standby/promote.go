@@ -29,7 +29,10 @@ func (a *Agent) Promote(ctx context.Context, asked api.Promote) (api.CutTimes, e
 	if err != nil {
 		return api.CutTimes{}, asProblem(unusable{err})
 	}
-	p := promotion{watcher: a.watcher, survey: a.survey, table: t, asked: asked, store: store, there: archive.In(store)}
+	p := promotion{
+		watcher: a.watcher, survey: a.survey, erasures: &a.erasures,
+		table: t, asked: asked, store: store, there: archive.In(store),
+	}
 	sealed, err := p.seal(ctx)
 	if err == nil {
 		err = p.checkRepeat(ctx, sealed)

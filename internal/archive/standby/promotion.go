@@ -29,11 +29,12 @@ const (
 // to open at its cut.
 type promotion struct {
 	*watcher
-	survey func(context.Context, question) survey
-	table  *placement.Table
-	asked  api.Promote
-	store  objects.Store
-	there  *archive.Archive // in that store, for reading
+	survey   func(context.Context, question) survey
+	erasures *erasureSearch
+	table    *placement.Table
+	asked    api.Promote
+	store    objects.Store
+	there    *archive.Archive // in that store, for reading
 
 	began     time.Time
 	last      *archive.Record // the newest
@@ -92,6 +93,9 @@ func (p *promotion) try(ctx context.Context, tail *archive.Tail) (*archive.Recor
 	if !mayRun && p.writtenBy.Sub(p.began) > lastWriteWithin {
 		return nil, unusablef("the primary still writes to the archive, and would lose what it acknowledges " +
 			"meanwhile; stop its nodes first")
+	}
+	if err := p.checkErasures(ctx); err != nil {
+		return nil, err
 	}
 	if err := p.checkShards(ctx); err != nil {
 		return nil, err
@@ -162,6 +166,15 @@ func (p *promotion) chooseCut(ctx context.Context) (err error) {
 			"give --primary-is-down", archive.LeaseVersion)
 	}
 	return err
+}
+
+// checkErasures leaves that to the command until every node knows how a request says to ignore them.
+// No primary that runs is sealed off before that.
+func (p *promotion) checkErasures(ctx context.Context) error {
+	if p.asked.AtMs == 0 || p.asked.IgnoreLaterErasures || p.table.ClusterVersion < api.LaterErasuresVersion {
+		return nil
+	}
+	return p.erasures.check(ctx, p.there, p.cut, p.last, p.asked.NoErasureThrough)
 }
 
 // checkShards returns nil only if every slice's leader has said that it can reach the cut.

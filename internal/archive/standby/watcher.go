@@ -51,7 +51,7 @@ type watcher struct {
 
 	// Only run uses these.
 	tail      *archive.Tail
-	asked     bool      // the primary to agree
+	askedAt   string    // the mark under which it has asked the primary to agree
 	delayedAt time.Time // when a delayed cut was last looked for
 
 	unreadSince atomic.Pointer[time.Time] // nil if the last look for the newest record has worked
@@ -137,11 +137,11 @@ func (w *watcher) refresh(ctx context.Context, v *view) error {
 			}
 		}
 	}
-	if !newest.Followed && !w.asked {
-		if err := v.archive.AskToFollow(ctx); err != nil {
+	if !newest.Followed && w.askedAt != newest.Mark {
+		if err := v.archive.AskToFollow(ctx, newest.Mark); err != nil {
 			return err
 		}
-		w.asked = true
+		w.askedAt = newest.Mark
 	}
 	order, number, err := w.choose(ctx, v, t.Standby.Delay())
 	if err != nil || order == 0 || v.aim != nil && order <= v.aim.order {

@@ -72,6 +72,9 @@ type Archiving struct {
 	StartedMs int64  `json:"started_ms,omitempty"`
 	// Followed says that the cluster has agreed to have a standby, and so looks out for a seal.
 	Followed bool `json:"followed,omitempty"`
+	// MayBeFollowed is a history that a recovery has founded from a table which may have missed that agreement.
+	// It is zero again once the cluster has made a record of its own.
+	MayBeFollowed ident.History `json:"may_be_followed,omitempty,string"`
 	// Successor is the standby that has sealed the archive. The cluster then hosts nothing.
 	Successor string `json:"successor,omitempty"`
 	// Diverged is a history whose disks lack what the archive has. The cluster hosts nothing while that is its own.
@@ -89,6 +92,9 @@ type StopArchive struct {
 
 // On reports whether the cluster is being archived.
 func (a Archiving) On() bool { return a.Place != "" }
+
+// NeedsLease reports whether a standby might be promoted in the cluster's place.
+func (a Archiving) NeedsLease() bool { return a.Followed || a.MayBeFollowed != 0 }
 
 // MayBecome fails if a running archive would be left for another place.
 func (a Archiving) MayBecome(place string) error {
@@ -111,7 +117,7 @@ type ArchiveReport struct {
 	LinkTrouble string `json:"link_trouble,omitempty"`
 	// OldCopy says that the cluster has stopped, since the archive has turns that its disks lack.
 	OldCopy bool `json:"old_copy,omitempty"`
-	// Lease is set if the cluster has a standby.
+	// Lease is set if the cluster has a standby, or may have.
 	Lease *ArchiveLease `json:"lease,omitempty"`
 }
 

@@ -15,6 +15,9 @@ type Mark struct {
 
 // Marked is how a shard stands after a [Mark].
 type Marked struct {
+	// Unconfirmed is that of the [Origin]. It does not leave the node.
+	Unconfirmed bool `json:"-"`
+
 	End   ident.Slice `json:"end"` // of its range
 	Epoch uint64      `json:"epoch"`
 	// Table is the version of the host's table. Nodes from before cluster version 12 give none.
@@ -55,6 +58,9 @@ type Origin struct {
 	LeastRetentionMs int64 `json:"least_retention_ms,omitempty"`
 	// FirstRetentionMs is what it was at the founding, if so. A standby counts its eras by that, as the primary does.
 	FirstRetentionMs int64 `json:"first_retention_ms,omitempty"`
+	// Unconfirmed says that a recovery may have missed later settings than these: see [Cluster]. That outlasts a restore.
+	// Only a command of [UnconfirmedSettingsVersion] may take or restore such a backup.
+	Unconfirmed bool `json:"unconfirmed,omitempty"`
 }
 
 // Cut is a shard as it stood just before it entered a backup epoch. Equal cuts of
@@ -95,6 +101,7 @@ type Restore struct {
 	AllBreaksDated   bool         `json:"all_breaks_dated,omitempty"`
 	ServiceHolds     ServiceHolds `json:"service_holds,omitempty"`      // likewise
 	LeastRetentionMs int64        `json:"least_retention_ms,omitempty"` // likewise
+	Unconfirmed      bool         `json:"unconfirmed,omitempty"`        // likewise
 	// Standby has the cluster follow an archive, in place of being given rows.
 	Standby Standby `json:"standby,omitzero"`
 }

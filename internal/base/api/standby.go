@@ -71,9 +71,16 @@ type Promote struct {
 	// AtMs, unless zero, chooses the last cut by that time in place of the newest.
 	AtMs         int64 `json:"at_ms,omitempty"`
 	ReleaseCalls bool  `json:"release_calls,omitempty"`
+	// IgnoreLaterErasures opens the cut at AtMs although the archive has erasures from after it, or may have.
+	IgnoreLaterErasures bool `json:"ignore_later_erasures,omitempty"`
+	// NoErasureThrough is a record as far as which the caller has found none, so that the node need not look there.
+	NoErasureThrough uint64 `json:"no_erasure_through,omitempty"`
 	// Replaces is the id of the primary. Only a request that has it can be told to be a repeat once the cluster serves.
 	Replaces string `json:"replaces,omitempty"`
 }
+
+// LaterErasuresVersion is the first cluster version at which a standby looks for those itself, and takes the two fields.
+const LaterErasuresVersion = 14
 
 // PromotionTimeout is the default for a promotion's request, which first waits for the archive to be quiet.
 const PromotionTimeout = 12 * time.Second
@@ -96,7 +103,8 @@ const (
 // StandbyStatus is how a whole standby stands.
 type StandbyStatus struct {
 	Standby
-	State StandbyState `json:"state"`
+	State          StandbyState `json:"state"`
+	ClusterVersion uint32       `json:"cluster_version,omitempty"` // a node of version 13 does not say
 	// NewestCut is the archive's, which a promotion would take. WrittenMs is the time of its newest record.
 	NewestCut CutTimes `json:"newest_cut,omitzero"`
 	WrittenMs int64    `json:"written_ms,omitempty"`

@@ -11,7 +11,7 @@ import (
 )
 
 // SetArchiving starts the archive, changes its settings or, if they are zero, stops it. Settings that are
-// Followed or Diverged only report that, and any successor.
+// Followed or Diverged only report that, and any successor. Others that MayBeFollowed report that this is over.
 // The caller has seen that the cluster's version allows it. Its errors are [*api.Error].
 func (d *Directory) SetArchiving(ctx context.Context, a api.Archiving) error {
 	request := &pb.Request_Archive{Archive: cmp.Or(encodeArchiving(a), new(pb.Archiving))}
@@ -29,12 +29,16 @@ func setArchiving(t *placement.Table, asked *pb.Archiving) (rows placement.Rows,
 				next.Diverged = found.Diverged
 			}
 		}
+	case found.MayBeFollowed != 0:
+		if next = old; old.StartedMs == found.StartedMs && old.MayBeFollowed == found.MayBeFollowed {
+			next.MayBeFollowed = 0
+		}
 	case old.On() && next.On():
 		if err := old.MayBecome(next.Place); err != nil {
 			return rows, err
 		}
 		next.StartedMs, next.Followed, next.Successor = old.StartedMs, old.Followed, old.Successor
-		next.Diverged = old.Diverged
+		next.Diverged, next.MayBeFollowed = old.Diverged, old.MayBeFollowed
 	}
 	if next != old {
 		rows.Settings = new(t.Settings)
@@ -50,6 +54,7 @@ func encodeArchiving(a api.Archiving) *pb.Archiving {
 	return &pb.Archiving{
 		Place: a.Place, Mark: a.Mark, StartedMs: a.StartedMs, Followed: a.Followed, Successor: a.Successor,
 		KeepMs: a.KeepMs, BaseEveryMs: a.BaseEveryMs, CutEveryMs: a.CutEveryMs, Diverged: uint64(a.Diverged),
+		MayBeFollowed: uint64(a.MayBeFollowed),
 	}
 }
 
@@ -59,7 +64,7 @@ func decodeArchiving(a *pb.Archiving) api.Archiving {
 	}
 	return api.Archiving{
 		Place: a.Place, Mark: a.Mark, StartedMs: a.StartedMs, Followed: a.Followed, Successor: a.Successor,
-		Diverged:        ident.History(a.Diverged),
+		Diverged: ident.History(a.Diverged), MayBeFollowed: ident.History(a.MayBeFollowed),
 		ArchiveSchedule: api.ArchiveSchedule{KeepMs: a.KeepMs, BaseEveryMs: a.BaseEveryMs, CutEveryMs: a.CutEveryMs},
 	}
 }

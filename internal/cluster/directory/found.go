@@ -81,6 +81,7 @@ func (d *Directory) Init(ctx context.Context, request api.Init) error {
 		charter.BackupDated = r.AllBreaksDated && r.ClusterVersion >= placement.DatedBackupsVersion
 		charter.ServiceHolds = r.ServiceHolds
 		charter.LeastRetention = time.Duration(max(r.LeastRetentionMs, 0)) * time.Millisecond
+		charter.Unconfirmed = r.Unconfirmed && r.ClusterVersion >= api.UnconfirmedSettingsVersion
 		if mayHaveHeldUndated(r) {
 			charter.HoldDates = []int64{0}
 		}

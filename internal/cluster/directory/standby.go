@@ -60,6 +60,7 @@ func mirror(t *placement.Table, encoded []byte, now time.Time) (rows placement.R
 	}
 	s, origin := new(t.Settings), m.Origin
 	s.Standby.Edges, s.ServiceHolds, s.BackupDated = m.Edges, origin.ServiceHolds, origin.AllBreaksDated
+	s.Unconfirmed = origin.Unconfirmed
 	s.RetentionSet, s.LeastRetention = 0, time.Duration(origin.LeastRetentionMs)*time.Millisecond
 	if origin.FirstRetentionMs != 0 {
 		s.RetentionSet = time.Duration(origin.RetentionMs) * time.Millisecond
@@ -79,7 +80,7 @@ func mirror(t *placement.Table, encoded []byte, now time.Time) (rows placement.R
 	s.CallHoldsMs = t.WithHoldAfter(origin.HoldDatesMs, now)
 	s.Restoring, s.Standby.Edges, s.Standby.Promoted = false, nil, m.Opening.Cut
 	if m.Opening.ReleaseCalls {
-		s.CallsReleased, s.CallsReleasedMs, s.CallsSettled = s.History, now.UnixMilli(), s.History
+		s.CallsReleased, s.CallsReleasedMs = s.History, now.UnixMilli()
 	}
 	return rows, nil
 }

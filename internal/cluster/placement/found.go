@@ -64,6 +64,8 @@ type Charter struct {
 
 	ServiceHolds   api.ServiceHolds // as of the backup
 	LeastRetention time.Duration    // likewise
+	// Unconfirmed is that of the backup's [Settings].
+	Unconfirmed bool
 
 	History            ident.History
 	DisksNeverRestored bool
@@ -104,6 +106,7 @@ func Found(cluster ident.Cluster, clusterVersion uint32, founders []Member, c Ch
 		Replicas:       cmp.Or(c.Replicas, DefaultReplicas),
 		Retention:      cmp.Or(c.Retention, DefaultRetention),
 		LeastRetention: min(c.LeastRetention, cmp.Or(c.Retention, DefaultRetention)),
+		Unconfirmed:    c.Unconfirmed,
 		Pieces:         shards,
 		PiecesPerNode:  perNode,
 		Backup:         c.Backup,

@@ -66,6 +66,10 @@ func (p *Plan) Found(id ident.History) {
 	next, settings := p.successor(id), p.Next.Settings
 	settings.History, settings.Descent = id, placement.Descent{Ancestors: next.Ancestors, Rivals: next.Rivals, TokenFloor: Stagger(p.floor, id)}
 	settings.Unconfirmed = p.leavesUnconfirmed()
+	if p.mayMissOrders() && settings.Archive.On() && !settings.Archive.Followed &&
+		settings.ClusterVersion >= api.UnconfirmedSettingsVersion {
+		settings.Archive.MayBeFollowed = id
+	}
 	p.Rows.Settings = &settings
 }
 

@@ -41,6 +41,8 @@ const (
 	recordFormat  = 3
 	holdsFormat   = 4
 	format        = 5
+	// unconfirmedFormat is only for a backup with [api.Origin.Unconfirmed], which an earlier command would drop.
+	unconfirmedFormat = 6
 )
 
 func formatOf(o api.Origin) int {
@@ -50,6 +52,8 @@ func formatOf(o api.Origin) int {
 		return recordFormat
 	} else if o.ClusterVersion < api.OriginVersion {
 		return holdsFormat
+	} else if o.Unconfirmed {
+		return unconfirmedFormat
 	}
 	return format
 }
@@ -123,7 +127,7 @@ func decodeManifest(data []byte) (*Manifest, error) {
 		return nil, damaged("%s does not match its checksum", manifestName)
 	}
 	m := new(Manifest)
-	if err := json.Unmarshal(s.Backup, m); err != nil || m.Format < firstFormat || m.Format > format {
+	if err := json.Unmarshal(s.Backup, m); err != nil || m.Format < firstFormat || m.Format > unconfirmedFormat {
 		return nil, fmt.Errorf("the backup is of format %d, which this command cannot read; use a newer one", m.Format)
 	}
 	if !validID.MatchString(m.ID) || !covers(m.Shards) {

@@ -154,7 +154,7 @@ func restoreOf(o api.Origin, name string, recoveries uint32, above ident.Token) 
 	return &api.Restore{
 		Backup: name, ClusterVersion: o.ClusterVersion, Schemas: o.Schemas, Lineage: lineage, Recoveries: recoveries,
 		HoldDatesMs: o.HoldDatesMs, AllBreaksDated: o.AllBreaksDated, ServiceHolds: o.ServiceHolds,
-		LeastRetentionMs: o.LeastRetentionMs,
+		LeastRetentionMs: o.LeastRetentionMs, Unconfirmed: o.Unconfirmed,
 	}
 }
 

@@ -104,7 +104,7 @@ func (c *Cluster) mark(ctx context.Context, epoch uint64, progress *meter) (late
 	var mu sync.Mutex
 	err = c.everyShard(ctx, func(ctx context.Context, url string, at ident.Slice) (ident.Slice, error) {
 		var marked api.Marked
-		if err := c.post(ctx, fmt.Sprintf("%s/v1/backup/mark?lineage=true&origin=%d", url, api.OriginVersion), api.Mark{Slice: at, Epoch: epoch}, &marked); err != nil {
+		if err := c.post(ctx, fmt.Sprintf("%s/v1/backup/mark?lineage=true&origin=%d", url, api.UnconfirmedSettingsVersion), api.Mark{Slice: at, Epoch: epoch}, &marked); err != nil {
 			return 0, err
 		}
 		progress.add(int(marked.End-at), 0)

@@ -85,11 +85,14 @@ func archiveFindings(reports map[string]*api.Report) (found []api.Finding) {
 
 func leaseFinding(r api.ArchiveReport) api.Finding {
 	f := api.Finding{Check: "archive_lease", Severity: api.Critical}
-	f.Problem = "The cluster has a standby, and so hosts nothing until it has written to " + r.Place + "."
+	has := "The cluster has a standby"
+	if !r.Followed {
+		has = "The cluster may have a standby that the survivors of its recovery never heard of"
+	}
+	f.Problem = has + ", and so hosts nothing until it has written to " + r.Place + "."
 	if left := time.Duration(r.Lease.LeftMs) * time.Millisecond; left > 0 {
 		f.Severity = api.Warning
-		f.Problem = fmt.Sprintf("The cluster has a standby, and so stops in %v unless it can write to %s.",
-			left.Round(time.Second), r.Place)
+		f.Problem = fmt.Sprintf("%s, and so stops in %v unless it can write to %s.", has, left.Round(time.Second), r.Place)
 	}
 	if why := cmp.Or(r.Lease.Trouble, r.Trouble); why != "" {
 		f.Advice = "The reason: " + why + ". "

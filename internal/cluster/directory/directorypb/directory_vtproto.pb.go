@@ -527,6 +527,12 @@ func (m *Archiving) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MayBeFollowed != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MayBeFollowed))
+		i--
+		dAtA[i] = 0x51
+	}
 	if m.Diverged != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Diverged))
@@ -3238,6 +3244,9 @@ func (m *Archiving) SizeVT() (n int) {
 	if m.Diverged != 0 {
 		n += 9
 	}
+	if m.MayBeFollowed != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5766,6 +5775,16 @@ func (m *Archiving) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Diverged = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 10:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayBeFollowed", wireType)
+			}
+			m.MayBeFollowed = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MayBeFollowed = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex

@@ -1,5 +1,3 @@
-//go:build openbugs
-
 package calls_test
 
 import (
@@ -16,8 +14,8 @@ import (
 	"github.com/keelhaul/keelhaul/test/must"
 )
 
-// The successor takes a lost turn again, and its call gets another key. After a restore that call is parked.
-func TestBugPromotionThatReleasesItsCallsLeavesTheBooksOpen(t *testing.T) {
+// The successor takes a lost turn again, and its call gets another key. As after a restore, that call is parked.
+func TestPromotionThatReleasesItsCallsLeavesTheBooksOpen(t *testing.T) {
 	inShop(t, func(s *shop) {
 		east, west := new(membucket.Bucket), new(membucket.Bucket)
 		west.Show(east)
@@ -50,6 +48,7 @@ func TestBugPromotionThatReleasesItsCallsLeavesTheBooksOpen(t *testing.T) {
 		}
 		standby.want(http.StatusOK, "/v1/standby/promote", "", api.Promote{PrimaryIsDown: true, ReleaseCalls: true})
 		time.Sleep(time.Minute)
+		standby.onlyDoubt(api.KeyMayDiffer)
 		s.wantTaken(900)
 	})
 }
