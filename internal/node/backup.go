@@ -66,7 +66,7 @@ func originOf(t *placement.Table) api.Origin {
 		Lineage: uint64(t.Lineage()), HoldDatesMs: t.HoldDates(), ServiceHolds: t.ServiceHolds,
 		RetentionMs: cmp.Or(t.RetentionSet, t.Retention).Milliseconds(), LeastRetentionMs: t.LeastRetention.Milliseconds(),
 		AllBreaksDated: t.ClusterVersion >= placement.DatedBackupsVersion && t.AllBreaksDated(),
-		Unconfirmed: t.Unconfirmed,
+		Unconfirmed:    t.Unconfirmed,
 	}
 	if t.RetentionSet != 0 {
 		o.FirstRetentionMs = t.Retention.Milliseconds()
