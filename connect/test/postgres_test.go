@@ -92,6 +92,28 @@ func TestRowThatATableRefusesWaitsAndStopsNoOther(t *testing.T) {
 	c.says("ready\n")
 }
 
+func TestRowThatIsRefusedWithAnyCodeStopsNoOther(t *testing.T) {
+	w := newWorld(t)
+	w.configure(servers + "sinks:\n" + toPostgres)
+	c := w.run()
+	w.pay("erased", 1)
+	w.wantRows(paid, "[[erased 1]]")
+	w.wantRows(`CREATE FUNCTION keelhaul.sound(cents int) RETURNS boolean IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN
+		IF cents = 11 THEN RAISE 'no'; ELSIF cents = 12 THEN RAISE internal_error; END IF;
+		ASSERT cents <> 13;
+		RETURN cents <> 14 OR (cents || ' &')::tsquery IS NULL;
+	END $$`, "[]")
+	w.wantRows("ALTER TABLE keelhaul.shipment ADD CHECK (keelhaul.sound((state->'paid_cents')::int))", "[]")
+	w.pay("a", 11)
+	w.pay("b", 12)
+	w.pay("c", 13)
+	w.pay("d", 14)
+	w.pay("sound", 2)
+	w.keelhaul("erase", "shipment/erased", "--yes")
+	w.wantRows(paid, "[[sound 2]]")
+	c.says(`"shipment/a" and of 3 other`)
+}
+
 func TestRowThatADeferredConstraintRefusesStopsNoOther(t *testing.T) {
 	w := newWorld(t)
 	w.configure(servers + "sinks:\n" + toPostgres)

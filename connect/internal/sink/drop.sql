@@ -10,14 +10,20 @@ BEGIN
 	END IF;
 	BEGIN
 		WITH deleted AS (DELETE FROM {table} WHERE key = ANY (keys) AND {condition} RETURNING key) SELECT array_agg(key) INTO gone FROM deleted;
-	EXCEPTION WHEN data_exception OR integrity_constraint_violation OR program_limit_exceeded THEN
+	EXCEPTION WHEN OTHERS OR assert_failure THEN
+		IF SQLSTATE ~ {noRowsFault} THEN
+			RAISE;
+		END IF;
 		FOREACH one IN ARRAY keys LOOP
 			BEGIN
 				DELETE FROM {table} WHERE key = one AND {condition};
 				IF FOUND THEN
 					gone := array_append(gone, one);
 				END IF;
-			EXCEPTION WHEN data_exception OR integrity_constraint_violation OR program_limit_exceeded THEN
+			EXCEPTION WHEN OTHERS OR assert_failure THEN
+				IF SQLSTATE ~ {noRowsFault} THEN
+					RAISE;
+				END IF;
 			END;
 		END LOOP;
 	END;

@@ -5,7 +5,7 @@ import (
 	_ "embed"
 	"errors"
 	"fmt"
-	"slices"
+	"regexp"
 	"strings"
 	"time"
 
@@ -34,9 +34,13 @@ func (t *tables) forgetOtherCopies(batch *pgx.Batch) {
 	t.forgetErased(batch)
 }
 
-// refusal is nil unless an error is about a row's values: a data exception, a broken constraint, or a limit of size.
+// noRowsFault matches the codes of errors about the connection, the transaction, the server, privileges, or what a table lacks.
+// A user's type or function may refuse a row's values with any other.
+var noRowsFault = regexp.MustCompile(`^(08|25|26|28|3D|3F|40|53|55|57|58|F0|42501|42703|42P01|42P10|XX001|XX002)`)
+
+// refusal is nil unless an error may be about a row's values.
 func refusal(err error) *pgconn.PgError {
-	if e, ok := errors.AsType[*pgconn.PgError](err); ok && slices.Contains([]string{"22", "23", "54"}, fmt.Sprintf("%.2s", e.Code)) {
+	if e, ok := errors.AsType[*pgconn.PgError](err); ok && !noRowsFault.MatchString(e.Code) {
 		return e
 	}
 	return nil
@@ -79,7 +83,7 @@ var dropProgram string
 // dropStatement deletes the rows whose keys a query gives, if they meet a condition and nothing forbids it.
 func (t *tables) dropStatement(name, keys, condition string) string {
 	return `DO ` + literal(strings.NewReplacer("{table}", t.table(name), "{type}", literal(name), "{samples}", t.table(samplesTable),
-		"{keys}", keys, "{condition}", condition).Replace(dropProgram))
+		"{keys}", keys, "{condition}", condition, "{noRowsFault}", literal(noRowsFault.String())).Replace(dropProgram))
 }
 
 // forgetErased is for the actors that no longer wait, whose erased rows are thus deleted or replaced, unless a refill has left them as stale.
@@ -121,7 +125,8 @@ func (t *tables) sift(ctx context.Context, tx pgx.Tx, actors []*api.FeedActor) e
 
 func (t *tables) siftStatement(name string) string {
 	return `DO ` + literal(strings.NewReplacer("{table}", t.table(name), "{name}", literal(t.table(name)), "{type}", literal(name),
-		"{refused}", t.table(refusedTable), "{samples}", t.table(samplesTable), "{ifNewer}", ifNewer, "{guard}", literal(guardName)).Replace(siftProgram))
+		"{refused}", t.table(refusedTable), "{samples}", t.table(samplesTable), "{ifNewer}", ifNewer, "{guard}", literal(guardName),
+		"{noRowsFault}", literal(noRowsFault.String())).Replace(siftProgram))
 }
 
 // literal is for DO, which takes no arguments.

@@ -46,7 +46,10 @@ BEGIN
 						END IF;
 						DELETE FROM {refused} WHERE type = {type} AND key = one.key;
 					END LOOP;
-				EXCEPTION WHEN data_exception OR integrity_constraint_violation OR program_limit_exceeded THEN
+				EXCEPTION WHEN OTHERS OR assert_failure THEN
+					IF SQLSTATE ~ {noRowsFault} THEN
+						RAISE;
+					END IF;
 					IF reached > run_from THEN
 						run_to := reached - 1;
 						CONTINUE;
@@ -64,7 +67,7 @@ BEGIN
 				RAISE unique_violation;
 			END IF;
 			keys := clashed;
-		EXCEPTION WHEN OTHERS THEN
+		EXCEPTION WHEN OTHERS OR assert_failure THEN
 			IF pass = 0 THEN
 				RAISE;
 			END IF;

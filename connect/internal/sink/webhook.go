@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"time"
 
@@ -35,12 +36,16 @@ var asGiven = json.JoinOptions(jsontext.AllowDuplicateNames(true), jsontext.Allo
 //
 // No cursor leads to a part's first page, and a second copy would say nothing of the actors that were erased after the receiver
 // got some of it. So that page is saved before it is posted. Its file is then emptied, and stays to show that the part has begun.
+//
+// A request that got no answer may be carried out at any later time. Positions tell the receiver of a late page, but not of a
+// late reset, nor of a page from before a refill. So every reset has a higher number than the last, which its pages repeat.
 type webhook struct {
 	*config.Webhook
 	folder, part string
 	http         *http.Client
 	lock         *os.File
-	begun        bool // the part has had its first page
+	begun        bool  // the part has had its first page
+	copy         int64 // the number of the reset that the receiver has answered, or 0 if that had none
 }
 
 // posting is the body of a request.
@@ -51,8 +56,8 @@ type posting struct {
 }
 
 // encode writes the records as the feed does.
-func (p posting) encode() ([]byte, error) {
-	body := []byte("{")
+func (p posting) encode(copyNumber int64) ([]byte, error) {
+	body := fmt.Appendf(nil, `{"copy":%d,`, copyNumber)
 	if p.Reset {
 		body = append(body, `"reset":true,`...)
 	}
@@ -176,16 +181,45 @@ func (w *webhook) begin(ctx context.Context) error {
 		return err
 	}
 	defer alone.Close()
-	if _, err := os.Stat(w.file("all", ".begun")); !errors.Is(err, fs.ErrNotExist) {
+	if w.copy, err = readNumber(w.file("all", ".begun")); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	} else if cursors, err := w.cursors(); err != nil {
 		return err
 	} else if len(cursors) > 0 {
 		return outOfStep{fmt.Errorf("%s lacks some of its files", w.folder)}
+	} else if err := w.numberCopy(); err != nil {
+		return err
 	} else if err := w.post(ctx, posting{Reset: true}); err != nil {
 		return err
 	}
-	return files.Replace(w.file("all", ".begun"), nil, 0o600)
+	return saveNumber(w.file("all", ".begun"), w.copy)
+}
+
+// numberCopy takes a number above all that have been posted. The date sees to that if the folder has been lost.
+func (w *webhook) numberCopy() error {
+	last, err := readNumber(w.file("all", ".copy"))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	w.copy = max(last+1, time.Now().UnixMilli())
+	return saveNumber(w.file("all", ".copy"), w.copy)
+}
+
+// readNumber takes an empty file for 0.
+func readNumber(path string) (int64, error) {
+	text, err := os.ReadFile(path)
+	if err != nil || len(text) == 0 {
+		return 0, err
+	}
+	number, err := strconv.ParseInt(string(text), 10, 64)
+	if err != nil {
+		return 0, fmt.Errorf("%s is damaged: %w", path, err)
+	}
+	return number, nil
+}
+
+func saveNumber(path string, number int64) error {
+	return files.Replace(path, strconv.AppendInt(nil, number, 10), 0o600)
 }
 
 func (w *webhook) write(ctx context.Context, page client.FeedPage) error {
@@ -193,7 +227,7 @@ func (w *webhook) write(ctx context.Context, page client.FeedPage) error {
 		return w.deliver(ctx, page)
 	}
 	w.begun = true
-	if body, err := (posting{Actors: page.Actors, Turns: page.Turns}).encode(); err != nil {
+	if body, err := (posting{Actors: page.Actors, Turns: page.Turns}).encode(w.copy); err != nil {
 		return err
 	} else if err := w.keepFirst(append([]byte(page.Cursor+"\n"), body...)); err != nil {
 		return err
@@ -248,7 +282,7 @@ func (w *webhook) post(ctx context.Context, p posting) error {
 }
 
 func (w *webhook) request(ctx context.Context, p posting) (*http.Request, error) {
-	body, err := p.encode()
+	body, err := p.encode(w.copy)
 	token, badToken := w.Token.Read()
 	password, badPassword := w.Password.Read()
 	request, badURL := http.NewRequestWithContext(ctx, http.MethodPost, w.URL, bytes.NewReader(body))

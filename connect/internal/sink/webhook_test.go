@@ -2,6 +2,7 @@ package sink
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
@@ -76,6 +77,82 @@ func TestWebhookGetsNoSecondCopyWithoutAReset(t *testing.T) {
 	must.Do(t, os.Remove(w.file("1/1", ".cursor")))
 	if _, err := run().prepare(t.Context()); !errors.As(err, new(outOfStep)) {
 		t.Errorf("a lost cursor gives %v", err)
+	}
+}
+
+// copyKeeper is a receiver that does as the manual says.
+type copyKeeper struct {
+	copy int64
+	keys map[string]bool
+}
+
+func (k *copyKeeper) take(body string) int {
+	var request struct {
+		Copy   int64
+		Reset  bool
+		Actors []struct{ Key string }
+	}
+	if json.Unmarshal([]byte(body), &request) != nil {
+		return http.StatusBadRequest
+	} else if request.Copy < k.copy {
+		return http.StatusConflict
+	} else if request.Reset && request.Copy > k.copy {
+		clear(k.keys)
+	}
+	k.copy = request.Copy
+	for _, a := range request.Actors {
+		k.keys[a.Key] = true
+	}
+	return http.StatusOK
+}
+
+func TestLateRequestsOfAWebhookChangeNothing(t *testing.T) {
+	for name, startAnew := range map[string]func(*webhook) error{
+		"refill":      func(w *webhook) error { return w.empty(t.Context()) }, // while the clock stands
+		"lost folder": func(w *webhook) error { time.Sleep(time.Second); return os.RemoveAll(w.folder) },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var all []string
+			folder, keeper := t.TempDir(), &copyKeeper{keys: map[string]bool{"stale": true}}
+			run := func() *webhook {
+				return claimedWebhook(t, folder, func(body string) (int, time.Duration) {
+					if all = append(all, body); len(all) == 1 {
+						return http.StatusGatewayTimeout, 0
+					}
+					return keeper.take(body), 0
+				})
+			}
+			w := run()
+			if _, err := w.prepare(t.Context()); err == nil {
+				t.Fatal("a 504 is taken for success")
+			}
+			for _, key := range []string{"erased", "kept"} {
+				must.Get(w.prepare(t.Context()))
+				w.close()
+				w = run() // as another part, or another connector
+				must.Get(w.prepare(t.Context()))
+				must.Do(t, w.write(t.Context(), client.FeedPage{Actors: []api.FeedActor{{Type: "box", Key: key, State: []byte("{}")}}, Cursor: "1"}))
+				for _, late := range all {
+					if keeper.take(late); len(keeper.keys) != 1 || !keeper.keys[key] {
+						t.Fatalf("%s: after a late %s the receiver has %v", name, late, keeper.keys)
+					}
+				}
+				must.Do(t, startAnew(w))
+				w.close()
+				w = run()
+			}
+		})
+	}
+}
+
+func TestWebhookThatBeganWithoutANumberGoesOn(t *testing.T) {
+	var bodies []string
+	w := claimedWebhook(t, t.TempDir(), func(body string) (int, time.Duration) { bodies = append(bodies, body); return http.StatusOK, 0 })
+	must.Do(t, os.WriteFile(w.file("all", ".begun"), nil, 0o600))
+	must.Get(w.prepare(t.Context()))
+	must.Do(t, w.write(t.Context(), client.FeedPage{Actors: []api.FeedActor{emptyState}, Cursor: "1"}))
+	if len(bodies) != 1 || !strings.HasPrefix(bodies[0], `{"copy":0,"actors"`) {
+		t.Errorf("it has posted %q", bodies)
 	}
 }
 
