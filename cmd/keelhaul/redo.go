@@ -42,6 +42,7 @@ func redoCommand(conn *connection, term *terminal) *cobra.Command {
 Each message gets a new turn, under an id made from its first, which keeps its answer.
 So you can interrupt a redo and repeat it. One that is refused again leaves no turn.
 One that would erase or end an actor that has had later turns fails, until it is listed in --anyway.
+If it would do so by a timer or by mail, then that is parked: see "keelhaul parked".
 
 ` + redoCaveats + `
 
@@ -60,7 +61,9 @@ With --json it lists every turn. It exits 1 if any failed, or was gone by then.`
 				return err
 			}
 			if !dryRun && plan.count(toRedo) > 0 {
-				if err := plan.confirm(cmd.Context(), term, yes); err != nil {
+				if err := plan.needGuard(cmd.Context(), conn); err != nil {
+					return err
+				} else if err := plan.confirm(cmd.Context(), term, yes); err != nil {
 					return err
 				}
 				err = plan.carryOut(cmd.Context(), conn)
@@ -191,6 +194,20 @@ func (p *redoPlan) count(state string) (n int) {
 		}
 	}
 	return n
+}
+
+// needGuard does not leave its check to the node, which may be one that makes none.
+func (p *redoPlan) needGuard(ctx context.Context, conn *connection) error {
+	if !slices.ContainsFunc(p.Turns, func(t refusedTurn) bool { return t.State == toRedo && !t.Anyway }) {
+		return nil
+	}
+	var cluster api.Cluster
+	if err := conn.get(ctx, "/v1/cluster", &cluster); err != nil {
+		return err
+	} else if cluster.Version < api.GuardedRedoVersion {
+		return fmt.Errorf("nothing was redone: %w", api.ErrUnguardedRedo)
+	}
+	return nil
 }
 
 func (p *redoPlan) confirm(ctx context.Context, term *terminal, yes bool) error {

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
@@ -82,6 +83,7 @@ func TestRedoGoesByEachTurnsAnswerAndTheOperatorsLists(t *testing.T) {
 		node := http.NewServeMux()
 		node.Handle("GET /v1/turns", saying(200, `{"turns": [{"type": "t", "key": "a", "position": 1, "id": "paid"},
 			{"type": "t", "key": "a", "position": 2, "id": "open"}, {"type": "t", "key": "b", "position": 1, "id": "paid"}]}`))
+		node.Handle("GET /v1/cluster", saying(200, `{"node": "n1", "in_majority": true, "version": 14}`))
 		node.HandleFunc("POST /v1/redo", func(w http.ResponseWriter, r *http.Request) {
 			var order api.Redo
 			_ = json.NewDecoder(r.Body).Decode(&order) // the command's
@@ -111,5 +113,22 @@ func TestRedoGoesByEachTurnsAnswerAndTheOperatorsLists(t *testing.T) {
 			t.Errorf("with %q it has applied %q, and not %q", flags, got, c.applied)
 		}
 		mu.Unlock()
+	}
+}
+
+func TestRedoNeedsTheOperatorsWordWhileANodeMayMakeNoCheck(t *testing.T) {
+	var redos atomic.Int32
+	node := http.NewServeMux()
+	node.Handle("GET /v1/turns", saying(200, `{"turns": [{"type": "t", "key": "a", "position": 1, "id": "forget"}]}`))
+	node.Handle("GET /v1/cluster", saying(200, `{"node": "n1", "in_majority": true, "version": 13}`))
+	node.HandleFunc("POST /v1/redo", func(w http.ResponseWriter, _ *http.Request) {
+		redos.Add(1)
+		_, _ = io.WriteString(w, "{}")
+	})
+	line := "redo t --since 1h --yes --url " + scripted(t, node.ServeHTTP)
+	expect(t, line, exitFailed, "nothing was redone.*upgrade every node")
+	expect(t, line+" --anyway "+keysFile(t, "forget"), exitOK, "1 +redone")
+	if redos.Load() != 1 {
+		t.Errorf("the node has had %d redos", redos.Load())
 	}
 }

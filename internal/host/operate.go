@@ -14,7 +14,7 @@ import (
 // [Host.Send], it never blocks.
 func (h *Host) Unpark(a ident.Actor, id string, skip bool, done func(api.Ack, error)) {
 	if sh := h.shardOf(a.Slice()); sh != nil {
-		sh.unpark(a, &order{id: id, skip: skip}, done)
+		sh.unpark(a, &order{id: id, skip: skip, byOperator: true}, done)
 	} else {
 		done(api.Ack{}, ErrNotHost)
 	}

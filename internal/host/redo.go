@@ -53,9 +53,10 @@ type redo struct {
 	api.Redo
 
 	// Of the refused turn.
-	stored  bool   // the message is mail, and not a client's JSON
-	firstID string // of a client's event
-	sentBy  string
+	stored    bool   // the message is mail, and not a client's JSON
+	firstID   string // of a client's event
+	sentBy    string
+	refusedMs int64
 }
 
 // Redo has a refused turn's message applied, unless it has been applied since, in whatever way. It calls done once.
@@ -79,6 +80,7 @@ func (r *redo) screen(a *activation, j *job) (owed bool, err error) {
 		return false, api.Errorf(api.CodeConflict, "that turn cannot be redone: %s", why)
 	}
 	r.stored, r.firstID, r.sentBy = turn.Id == "", cmp.Or(turn.Retries, turn.Id), turn.SentBy
+	r.refusedMs = turn.TimeMs
 	j.id, j.message, j.body = journal.RedoID(turn), turn.Message, turn.Body
 	if r.stored {
 		j.body = turn.StoredBody
@@ -167,12 +169,18 @@ func (r *redo) complete(j *job, t *journal.Turn, err error) error {
 	}
 	if refusal, ok := errors.AsType[*app.Refusal](err); ok {
 		return api.Errorf(api.CodeRefused, "%s", refusal.Reason)
-	} else if err != nil || r.Anyway || !t.Output.Ends && !t.Output.Erases {
+	} else if err != nil || r.Anyway {
 		return nil
 	}
-	// The redos of earlier refusals come before it in their senders' order.
-	later, err := r.laterTurn(j.to, func(turn *pb.Record) bool { return turn.RedoOf == 0 || turn.RedoOf > uint64(r.Position) })
-	if later == 0 || err != nil {
+	ends := t.Output.Ends || t.Output.Erases
+	if !ends && len(t.Output.Sends)+len(t.Output.Timers) == 0 {
+		return nil
+	}
+	overtaken, err := r.overtaken(j.to)
+	if journal.MarksEvents(j.to.journal) {
+		r.markLate(t, overtaken)
+	}
+	if !overtaken || !ends || err != nil {
 		return err
 	} else if t.Output.Erases {
 		return errNeedsWord("it would erase the actor, with the turns that have come after it")

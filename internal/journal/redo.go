@@ -2,10 +2,12 @@ package journal
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"sort"
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
@@ -88,6 +90,32 @@ func PastTurn(a *Actor, position ident.Position) (*pb.Record, error) {
 		return turn, nil
 	}
 	return nil, nil
+}
+
+// Overtaken reports whether an actor may have had a turn between a refusal and its redo, which were perhaps another actor's.
+// saved is its last committed position.
+func Overtaken(a *Actor, saved ident.Position, late *pb.Redone, nowMs int64) (bool, error) {
+	var failed error
+	before := sort.Search(int(saved), func(i int) bool { // those that have expired come first
+		turn, err := PastTurn(a, ident.Position(i+1))
+		failed = cmp.Or(failed, err)
+		return turn != nil && turn.TimeMs >= late.RedoneMs
+	})
+	for position := ident.Position(before); position > 0 && failed == nil; position-- {
+		turn, err := PastTurn(a, position)
+		switch {
+		case err != nil:
+			return false, err
+		case turn == nil:
+			_, least := a.s.retentions()
+			return nowMs-late.RefusedMs >= least.Milliseconds(), nil
+		case turn.TimeMs < late.RefusedMs:
+			return false, nil
+		case turn.TimeMs > late.RefusedMs || turn.Outcome != pb.Outcome_REFUSED: // and so not that very refusal
+			return true, nil
+		}
+	}
+	return false, failed
 }
 
 // MarksEvents reports whether a redo's record may name its event, and so leave stand-ins.

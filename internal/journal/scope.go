@@ -62,7 +62,7 @@ func (o outgoing) stays() *pb.Scope {
 	if o.turn.Root == nil {
 		return o.turn.Scope // that of a timer which is skipped, and repeats
 	}
-	return &pb.Scope{Id: o.turn.Scope.GetId(), Root: o.turn.Root, AfterReleaseMs: o.afterReleaseMs}
+	return &pb.Scope{Id: o.turn.Scope.GetId(), Root: o.turn.Root, AfterReleaseMs: o.afterReleaseMs, Redone: o.turn.MailScope.GetRedone()}
 }
 
 // opens reports whether the turn is surely the first of its scope.
@@ -85,6 +85,9 @@ func (o outgoing) mail() []*pb.Scope {
 		}
 		id := app.Cause(scopes[i].Id).Then(0, "scope", m.To.Type, m.Message).Then(0, m.To.Key)
 		scopes[i] = &pb.Scope{Id: id, Root: scopes[i].Root, AfterReleaseMs: o.afterReleaseMs}
+		if late := o.turn.MailScope.GetRedone(); late != nil { // without the verdict, which is on this actor
+			scopes[i].Redone = &pb.Redone{RefusedMs: late.RefusedMs, RedoneMs: late.RedoneMs}
+		}
 		if !o.opens() || opened[string(id)] {
 			scopes[i].Earlier = 1
 		}

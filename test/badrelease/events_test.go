@@ -173,6 +173,14 @@ func TestRedoKeepsItsConditionAndDestroysNoLaterTurn(t *testing.T) {
 						f.sendTo(key, fmt.Sprint(i), s.scan, api.HeaderIfState, map[bool]string{true: "true"}[s.ifState])
 					}
 				}
+				if version < api.GuardedRedoVersion {
+					for _, turn := range f.refusedBy(bad, "crate") { // since a host may yet run a release that makes no check
+						f.wantRedo(turn, waits)
+					}
+					for _, n := range f.Nodes {
+						n.Config.ClusterVersion = api.GuardedRedoVersion
+					}
+				}
 				f.deploy(fixed)
 				refusals := map[string][]api.FoundTurn{}
 				for _, turn := range f.refusedBy(bad, "crate") {

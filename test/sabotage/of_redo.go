@@ -36,9 +36,17 @@ var _ = guard([]safeguard{
 	{
 		name: "releases: a redo destroys no later turn",
 		file: "internal/host",
-		find: "} else if err != nil || r.Anyway ||",
-		put:  "} else if BROKEN || err != nil || r.Anyway ||",
+		find: "} else if err != nil || r.Anyway {",
+		put:  "} else if BROKEN || err != nil || r.Anyway {",
 		pkg:  "test/badrelease", test: "TestRedoKeepsItsConditionAndDestroysNoLaterTurn",
+		unseen: "its seeds redo nothing",
+	},
+	{
+		name: "releases: a redo's timers and mail destroy no later turn",
+		file: "internal/host",
+		find: "GetOvertaken() && !allowed {",
+		put:  "GetOvertaken() && !allowed && !BROKEN {",
+		pkg:  "test/badrelease", test: "TestWorkOfARedoDestroysNoLaterTurn",
 		unseen: "its seeds redo nothing",
 	},
 	{

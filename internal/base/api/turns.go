@@ -13,6 +13,13 @@ import (
 // RedoVersion is the cluster version from which turns record their builds, and can be searched and redone.
 const RedoVersion = 13
 
+// GuardedRedoVersion is the first in which every host keeps a redo from destroying later turns. An earlier one takes [Redo.Anyway] for granted.
+const GuardedRedoVersion = 14
+
+// ErrUnguardedRedo refuses a redo without [Redo.Anyway] below [GuardedRedoVersion].
+var ErrUnguardedRedo = Errorf(CodeConflict, "before cluster version %d a redo may erase an actor's later turns unasked, "+
+	"so upgrade every node and drop --cluster-version, or list it in --anyway", GuardedRedoVersion)
+
 // TurnFilter chooses turns. A field that is zero takes all.
 type TurnFilter struct {
 	Build   string  `json:"build,omitempty"`

@@ -47,6 +47,8 @@ func (r *Router) SearchTurns(ctx context.Context, search api.TurnSearch, after s
 func (r *Router) Redo(ctx context.Context, a ident.Actor, order api.Redo) (api.Redone, error) {
 	if err := readyForRedo(r); err != nil {
 		return api.Redone{}, err
+	} else if !order.Anyway && !r.Speaks(api.GuardedRedoVersion) {
+		return api.Redone{}, api.ErrUnguardedRedo
 	}
 	work := &pb.Redo{Position: uint64(order.Position), Token: uint64(order.Token), Anyway: order.Anyway}
 	answer, err := r.await(ctx, &pb.Request{Type: a.Type, Key: a.Key, Work: &pb.Request_Redo{Redo: work}})

@@ -299,7 +299,7 @@ func (x Scan_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Scan_Stage.Descriptor instead.
 func (Scan_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{34, 0}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{35, 0}
 }
 
 type Forgotten_Kind int32
@@ -348,7 +348,7 @@ func (x Forgotten_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Forgotten_Kind.Descriptor instead.
 func (Forgotten_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{37, 0}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{38, 0}
 }
 
 type ScanQuestion_For int32
@@ -424,7 +424,7 @@ func (x ScanQuestion_For) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ScanQuestion_For.Descriptor instead.
 func (ScanQuestion_For) EnumDescriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{42, 0}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{43, 0}
 }
 
 // Entry is one Raft command: a fence, a load, or appends under the token of one.
@@ -3101,7 +3101,8 @@ type Scope struct {
 	Earlier uint64                 `protobuf:"varint,2,opt,name=earlier,proto3" json:"earlier,omitempty"` // in mail: 0 if it is surely the first piece that the scope is sent
 	Root    []byte                 `protobuf:"bytes,105,opt,name=root,proto3" json:"root,omitempty"`
 	// The date of the release of calls after which the root's message came, if the books were not settled then. From cluster version 13.
-	AfterReleaseMs int64 `protobuf:"varint,410,opt,name=after_release_ms,json=afterReleaseMs,proto3" json:"after_release_ms,omitempty"`
+	AfterReleaseMs int64   `protobuf:"varint,410,opt,name=after_release_ms,json=afterReleaseMs,proto3" json:"after_release_ms,omitempty"`
+	Redone         *Redone `protobuf:"bytes,715,opt,name=redone,proto3" json:"redone,omitempty"` // from cluster version 14
 	// Unused since cluster version 11, as are Hop and HopsSeen.
 	EarlierAlike  uint64 `protobuf:"varint,3,opt,name=earlier_alike,json=earlierAlike,proto3" json:"earlier_alike,omitempty"`
 	Trail         []*Hop `protobuf:"bytes,4,rep,name=trail,proto3" json:"trail,omitempty"`
@@ -3168,6 +3169,13 @@ func (x *Scope) GetAfterReleaseMs() int64 {
 	return 0
 }
 
+func (x *Scope) GetRedone() *Redone {
+	if x != nil {
+		return x.Redone
+	}
+	return nil
+}
+
 func (x *Scope) GetEarlierAlike() uint64 {
 	if x != nil {
 		return x.EarlierAlike
@@ -3189,6 +3197,67 @@ func (x *Scope) GetOutline() uint64 {
 	return 0
 }
 
+// Redone marks the work that comes of a redo, unless an operator has allowed that to destroy later turns.
+type Redone struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RefusedMs     int64                  `protobuf:"varint,1,opt,name=refused_ms,json=refusedMs,proto3" json:"refused_ms,omitempty"`
+	RedoneMs      int64                  `protobuf:"varint,2,opt,name=redone_ms,json=redoneMs,proto3" json:"redone_ms,omitempty"`
+	Overtaken     *bool                  `protobuf:"varint,3,opt,name=overtaken,proto3,oneof" json:"overtaken,omitempty"` // whether the scope's own actor has had turns in between, once that is known
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Redone) Reset() {
+	*x = Redone{}
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Redone) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Redone) ProtoMessage() {}
+
+func (x *Redone) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Redone.ProtoReflect.Descriptor instead.
+func (*Redone) Descriptor() ([]byte, []int) {
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *Redone) GetRefusedMs() int64 {
+	if x != nil {
+		return x.RefusedMs
+	}
+	return 0
+}
+
+func (x *Redone) GetRedoneMs() int64 {
+	if x != nil {
+		return x.RedoneMs
+	}
+	return 0
+}
+
+func (x *Redone) GetOvertaken() bool {
+	if x != nil && x.Overtaken != nil {
+		return *x.Overtaken
+	}
+	return false
+}
+
 type Hop struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -3202,7 +3271,7 @@ type Hop struct {
 
 func (x *Hop) Reset() {
 	*x = Hop{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[28]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3214,7 +3283,7 @@ func (x *Hop) String() string {
 func (*Hop) ProtoMessage() {}
 
 func (x *Hop) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[28]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3227,7 +3296,7 @@ func (x *Hop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hop.ProtoReflect.Descriptor instead.
 func (*Hop) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{28}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Hop) GetId() uint64 {
@@ -3276,7 +3345,7 @@ type HopsSeen struct {
 
 func (x *HopsSeen) Reset() {
 	*x = HopsSeen{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[29]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3288,7 +3357,7 @@ func (x *HopsSeen) String() string {
 func (*HopsSeen) ProtoMessage() {}
 
 func (x *HopsSeen) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[29]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3301,7 +3370,7 @@ func (x *HopsSeen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HopsSeen.ProtoReflect.Descriptor instead.
 func (*HopsSeen) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{29}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *HopsSeen) GetEpoch() uint32 {
@@ -3341,7 +3410,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[30]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3353,7 +3422,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[30]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3366,7 +3435,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{30}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Tally) GetGap() uint64 {
@@ -3446,7 +3515,7 @@ type Timer struct {
 
 func (x *Timer) Reset() {
 	*x = Timer{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[31]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3458,7 +3527,7 @@ func (x *Timer) String() string {
 func (*Timer) ProtoMessage() {}
 
 func (x *Timer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[31]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3471,7 +3540,7 @@ func (x *Timer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timer.ProtoReflect.Descriptor instead.
 func (*Timer) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{31}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Timer) GetDueMs() int64 {
@@ -3629,7 +3698,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[32]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3641,7 +3710,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[32]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3654,7 +3723,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{32}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Call) GetName() string {
@@ -3783,14 +3852,15 @@ type Stuck struct {
 	Doubt         Doubt    `protobuf:"varint,105,opt,name=doubt,proto3,enum=keelhaul.journal.Doubt" json:"doubt,omitempty"`     // why it is doubtful, from cluster version 11
 	Doubtful      bool     `protobuf:"varint,7,opt,name=doubtful,proto3" json:"doubtful,omitempty"`                             // it may have been applied in another form, so only an operator retries it
 	Scope         *Scope   `protobuf:"bytes,8,opt,name=scope,proto3" json:"scope,omitempty"`
-	Watched       bool     `protobuf:"varint,9,opt,name=watched,proto3" json:"watched,omitempty"` // only cluster version 12 used it
+	Watched       bool     `protobuf:"varint,9,opt,name=watched,proto3" json:"watched,omitempty"`       // only cluster version 12 used it
+	Overtaken     bool     `protobuf:"varint,715,opt,name=overtaken,proto3" json:"overtaken,omitempty"` // its reason says that it would destroy what has overtaken its redo; from cluster version 14
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Stuck) Reset() {
 	*x = Stuck{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[33]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3802,7 +3872,7 @@ func (x *Stuck) String() string {
 func (*Stuck) ProtoMessage() {}
 
 func (x *Stuck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[33]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3815,7 +3885,7 @@ func (x *Stuck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stuck.ProtoReflect.Descriptor instead.
 func (*Stuck) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{33}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Stuck) GetRecord() *Record {
@@ -3895,6 +3965,13 @@ func (x *Stuck) GetWatched() bool {
 	return false
 }
 
+func (x *Stuck) GetOvertaken() bool {
+	if x != nil {
+		return x.Overtaken
+	}
+	return false
+}
+
 // Scan is how far a shard has come with it.
 type Scan struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3912,7 +3989,7 @@ type Scan struct {
 
 func (x *Scan) Reset() {
 	*x = Scan{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[34]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3924,7 +4001,7 @@ func (x *Scan) String() string {
 func (*Scan) ProtoMessage() {}
 
 func (x *Scan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[34]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3937,7 +4014,7 @@ func (x *Scan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scan.ProtoReflect.Descriptor instead.
 func (*Scan) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{34}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Scan) GetEpoch() uint32 {
@@ -4008,7 +4085,7 @@ type ScanStep struct {
 
 func (x *ScanStep) Reset() {
 	*x = ScanStep{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[35]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4020,7 +4097,7 @@ func (x *ScanStep) String() string {
 func (*ScanStep) ProtoMessage() {}
 
 func (x *ScanStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[35]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4033,7 +4110,7 @@ func (x *ScanStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanStep.ProtoReflect.Descriptor instead.
 func (*ScanStep) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{35}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ScanStep) GetRows() []*Row {
@@ -4067,7 +4144,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[36]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4079,7 +4156,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[36]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4092,7 +4169,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{36}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Row) GetKey() []byte {
@@ -4133,7 +4210,7 @@ type Forgotten struct {
 
 func (x *Forgotten) Reset() {
 	*x = Forgotten{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[37]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4145,7 +4222,7 @@ func (x *Forgotten) String() string {
 func (*Forgotten) ProtoMessage() {}
 
 func (x *Forgotten) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[37]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4158,7 +4235,7 @@ func (x *Forgotten) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forgotten.ProtoReflect.Descriptor instead.
 func (*Forgotten) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{37}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Forgotten) GetFrom() string {
@@ -4273,7 +4350,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[38]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4285,7 +4362,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[38]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4298,7 +4375,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{38}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Release) GetSettled() *Forgotten {
@@ -4351,7 +4428,7 @@ type Pair struct {
 
 func (x *Pair) Reset() {
 	*x = Pair{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[39]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4363,7 +4440,7 @@ func (x *Pair) String() string {
 func (*Pair) ProtoMessage() {}
 
 func (x *Pair) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[39]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4376,7 +4453,7 @@ func (x *Pair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pair.ProtoReflect.Descriptor instead.
 func (*Pair) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{39}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Pair) GetFrom() string {
@@ -4477,7 +4554,7 @@ type Loss struct {
 
 func (x *Loss) Reset() {
 	*x = Loss{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[40]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4489,7 +4566,7 @@ func (x *Loss) String() string {
 func (*Loss) ProtoMessage() {}
 
 func (x *Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[40]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4502,7 +4579,7 @@ func (x *Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loss.ProtoReflect.Descriptor instead.
 func (*Loss) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{40}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Loss) GetAfter() uint64 {
@@ -4544,7 +4621,7 @@ type Numbers struct {
 
 func (x *Numbers) Reset() {
 	*x = Numbers{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[41]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4556,7 +4633,7 @@ func (x *Numbers) String() string {
 func (*Numbers) ProtoMessage() {}
 
 func (x *Numbers) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[41]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4569,7 +4646,7 @@ func (x *Numbers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Numbers.ProtoReflect.Descriptor instead.
 func (*Numbers) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{41}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Numbers) GetAfter() uint64 {
@@ -4606,7 +4683,7 @@ type ScanQuestion struct {
 
 func (x *ScanQuestion) Reset() {
 	*x = ScanQuestion{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[42]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4618,7 +4695,7 @@ func (x *ScanQuestion) String() string {
 func (*ScanQuestion) ProtoMessage() {}
 
 func (x *ScanQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[42]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4631,7 +4708,7 @@ func (x *ScanQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanQuestion.ProtoReflect.Descriptor instead.
 func (*ScanQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{42}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ScanQuestion) GetFor() ScanQuestion_For {
@@ -4702,7 +4779,7 @@ type ScanAnswer struct {
 
 func (x *ScanAnswer) Reset() {
 	*x = ScanAnswer{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[43]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4714,7 +4791,7 @@ func (x *ScanAnswer) String() string {
 func (*ScanAnswer) ProtoMessage() {}
 
 func (x *ScanAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[43]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4727,7 +4804,7 @@ func (x *ScanAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanAnswer.ProtoReflect.Descriptor instead.
 func (*ScanAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{43}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ScanAnswer) GetNext() []byte {
@@ -4769,7 +4846,7 @@ type Catalog_Index struct {
 
 func (x *Catalog_Index) Reset() {
 	*x = Catalog_Index{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[44]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4781,7 +4858,7 @@ func (x *Catalog_Index) String() string {
 func (*Catalog_Index) ProtoMessage() {}
 
 func (x *Catalog_Index) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[44]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4828,7 +4905,7 @@ type Indexed_Entry struct {
 
 func (x *Indexed_Entry) Reset() {
 	*x = Indexed_Entry{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[45]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4840,7 +4917,7 @@ func (x *Indexed_Entry) String() string {
 func (*Indexed_Entry) ProtoMessage() {}
 
 func (x *Indexed_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[45]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5149,15 +5226,23 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x05doubt\x18j \x01(\x0e2\x17.keelhaul.journal.DoubtR\x05doubt\x12\x16\n" +
 	"\x06summed\x18k \x01(\bR\x06summed\x12\x18\n" +
 	"\aemptied\x18l \x01(\x06R\aemptied\x12\x14\n" +
-	"\x05timed\x18m \x01(\bR\x05timed\"\xdc\x01\n" +
+	"\x05timed\x18m \x01(\bR\x05timed\"\x8f\x02\n" +
 	"\x05Scope\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
 	"\aearlier\x18\x02 \x01(\x04R\aearlier\x12\x12\n" +
 	"\x04root\x18i \x01(\fR\x04root\x12)\n" +
-	"\x10after_release_ms\x18\x9a\x03 \x01(\x03R\x0eafterReleaseMs\x12#\n" +
+	"\x10after_release_ms\x18\x9a\x03 \x01(\x03R\x0eafterReleaseMs\x121\n" +
+	"\x06redone\x18\xcb\x05 \x01(\v2\x18.keelhaul.journal.RedoneR\x06redone\x12#\n" +
 	"\rearlier_alike\x18\x03 \x01(\x04R\fearlierAlike\x12+\n" +
 	"\x05trail\x18\x04 \x03(\v2\x15.keelhaul.journal.HopR\x05trail\x12\x18\n" +
-	"\aoutline\x18\x05 \x01(\x06R\aoutline\"q\n" +
+	"\aoutline\x18\x05 \x01(\x06R\aoutline\"u\n" +
+	"\x06Redone\x12\x1d\n" +
+	"\n" +
+	"refused_ms\x18\x01 \x01(\x03R\trefusedMs\x12\x1b\n" +
+	"\tredone_ms\x18\x02 \x01(\x03R\bredoneMs\x12!\n" +
+	"\tovertaken\x18\x03 \x01(\bH\x00R\tovertaken\x88\x01\x01B\f\n" +
+	"\n" +
+	"_overtaken\"q\n" +
 	"\x03Hop\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x12\n" +
@@ -5219,7 +5304,7 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x10failing_since_ms\x18\f \x01(\x03R\x0efailingSinceMs\x12,\n" +
 	"\x04stop\x18\r \x01(\v2\x18.keelhaul.journal.ResultR\x04stop\x12\x19\n" +
 	"\aunbegun\x18\xf1\x04 \x01(\bR\aunbegun\x12\x18\n" +
-	"\afor_sum\x18\xf3\x04 \x01(\bR\x06forSum\"\xdc\x02\n" +
+	"\afor_sum\x18\xf3\x04 \x01(\bR\x06forSum\"\xfb\x02\n" +
 	"\x05Stuck\x120\n" +
 	"\x06record\x18\x01 \x01(\v2\x18.keelhaul.journal.RecordR\x06record\x12\x14\n" +
 	"\x05timer\x18\x02 \x01(\fR\x05timer\x12\x16\n" +
@@ -5232,7 +5317,8 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x05doubt\x18i \x01(\x0e2\x17.keelhaul.journal.DoubtR\x05doubt\x12\x1a\n" +
 	"\bdoubtful\x18\a \x01(\bR\bdoubtful\x12-\n" +
 	"\x05scope\x18\b \x01(\v2\x17.keelhaul.journal.ScopeR\x05scope\x12\x18\n" +
-	"\awatched\x18\t \x01(\bR\awatched\"\xba\x02\n" +
+	"\awatched\x18\t \x01(\bR\awatched\x12\x1d\n" +
+	"\tovertaken\x18\xcb\x05 \x01(\bR\tovertaken\"\xba\x02\n" +
 	"\x04Scan\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x122\n" +
 	"\x05stage\x18\x02 \x01(\x0e2\x1c.keelhaul.journal.Scan.StageR\x05stage\x12\x16\n" +
@@ -5375,7 +5461,7 @@ func file_internal_journal_journalpb_journal_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_journal_journalpb_journal_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_internal_journal_journalpb_journal_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_internal_journal_journalpb_journal_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_internal_journal_journalpb_journal_proto_goTypes = []any{
 	(Padding)(0),          // 0: keelhaul.journal.Padding
 	(Outcome)(0),          // 1: keelhaul.journal.Outcome
@@ -5412,30 +5498,31 @@ var file_internal_journal_journalpb_journal_proto_goTypes = []any{
 	(*Count)(nil),         // 32: keelhaul.journal.Count
 	(*Mail)(nil),          // 33: keelhaul.journal.Mail
 	(*Scope)(nil),         // 34: keelhaul.journal.Scope
-	(*Hop)(nil),           // 35: keelhaul.journal.Hop
-	(*HopsSeen)(nil),      // 36: keelhaul.journal.HopsSeen
-	(*Tally)(nil),         // 37: keelhaul.journal.Tally
-	(*Timer)(nil),         // 38: keelhaul.journal.Timer
-	(*Call)(nil),          // 39: keelhaul.journal.Call
-	(*Stuck)(nil),         // 40: keelhaul.journal.Stuck
-	(*Scan)(nil),          // 41: keelhaul.journal.Scan
-	(*ScanStep)(nil),      // 42: keelhaul.journal.ScanStep
-	(*Row)(nil),           // 43: keelhaul.journal.Row
-	(*Forgotten)(nil),     // 44: keelhaul.journal.Forgotten
-	(*Release)(nil),       // 45: keelhaul.journal.Release
-	(*Pair)(nil),          // 46: keelhaul.journal.Pair
-	(*Loss)(nil),          // 47: keelhaul.journal.Loss
-	(*Numbers)(nil),       // 48: keelhaul.journal.Numbers
-	(*ScanQuestion)(nil),  // 49: keelhaul.journal.ScanQuestion
-	(*ScanAnswer)(nil),    // 50: keelhaul.journal.ScanAnswer
-	(*Catalog_Index)(nil), // 51: keelhaul.journal.Catalog.Index
-	(*Indexed_Entry)(nil), // 52: keelhaul.journal.Indexed.Entry
+	(*Redone)(nil),        // 35: keelhaul.journal.Redone
+	(*Hop)(nil),           // 36: keelhaul.journal.Hop
+	(*HopsSeen)(nil),      // 37: keelhaul.journal.HopsSeen
+	(*Tally)(nil),         // 38: keelhaul.journal.Tally
+	(*Timer)(nil),         // 39: keelhaul.journal.Timer
+	(*Call)(nil),          // 40: keelhaul.journal.Call
+	(*Stuck)(nil),         // 41: keelhaul.journal.Stuck
+	(*Scan)(nil),          // 42: keelhaul.journal.Scan
+	(*ScanStep)(nil),      // 43: keelhaul.journal.ScanStep
+	(*Row)(nil),           // 44: keelhaul.journal.Row
+	(*Forgotten)(nil),     // 45: keelhaul.journal.Forgotten
+	(*Release)(nil),       // 46: keelhaul.journal.Release
+	(*Pair)(nil),          // 47: keelhaul.journal.Pair
+	(*Loss)(nil),          // 48: keelhaul.journal.Loss
+	(*Numbers)(nil),       // 49: keelhaul.journal.Numbers
+	(*ScanQuestion)(nil),  // 50: keelhaul.journal.ScanQuestion
+	(*ScanAnswer)(nil),    // 51: keelhaul.journal.ScanAnswer
+	(*Catalog_Index)(nil), // 52: keelhaul.journal.Catalog.Index
+	(*Indexed_Entry)(nil), // 53: keelhaul.journal.Indexed.Entry
 }
 var file_internal_journal_journalpb_journal_proto_depIdxs = []int32{
 	15, // 0: keelhaul.journal.Entry.fence:type_name -> keelhaul.journal.Fence
 	16, // 1: keelhaul.journal.Entry.turns:type_name -> keelhaul.journal.Turn
 	18, // 2: keelhaul.journal.Entry.trims:type_name -> keelhaul.journal.Trim
-	42, // 3: keelhaul.journal.Entry.scan_steps:type_name -> keelhaul.journal.ScanStep
+	43, // 3: keelhaul.journal.Entry.scan_steps:type_name -> keelhaul.journal.ScanStep
 	13, // 4: keelhaul.journal.Entry.redaction:type_name -> keelhaul.journal.Redaction
 	12, // 5: keelhaul.journal.Entry.slice_rows:type_name -> keelhaul.journal.SliceRow
 	0,  // 6: keelhaul.journal.Entry.padding:type_name -> keelhaul.journal.Padding
@@ -5445,56 +5532,57 @@ var file_internal_journal_journalpb_journal_proto_depIdxs = []int32{
 	10, // 10: keelhaul.journal.FollowStep.from:type_name -> keelhaul.journal.LogPlace
 	10, // 11: keelhaul.journal.FollowStep.to:type_name -> keelhaul.journal.LogPlace
 	10, // 12: keelhaul.journal.Following.place:type_name -> keelhaul.journal.LogPlace
-	41, // 13: keelhaul.journal.Load.scan:type_name -> keelhaul.journal.Scan
+	42, // 13: keelhaul.journal.Load.scan:type_name -> keelhaul.journal.Scan
 	14, // 14: keelhaul.journal.Redaction.expires:type_name -> keelhaul.journal.TypeEra
 	17, // 15: keelhaul.journal.Turn.writes:type_name -> keelhaul.journal.Write
 	14, // 16: keelhaul.journal.Meta.redacted_eras:type_name -> keelhaul.journal.TypeEra
 	21, // 17: keelhaul.journal.Meta.feed_eras:type_name -> keelhaul.journal.FeedEra
 	0,  // 18: keelhaul.journal.Meta.padding:type_name -> keelhaul.journal.Padding
-	41, // 19: keelhaul.journal.Meta.scan:type_name -> keelhaul.journal.Scan
+	42, // 19: keelhaul.journal.Meta.scan:type_name -> keelhaul.journal.Scan
 	22, // 20: keelhaul.journal.Meta.restored:type_name -> keelhaul.journal.Restored
 	20, // 21: keelhaul.journal.Meta.spells:type_name -> keelhaul.journal.Spell
 	9,  // 22: keelhaul.journal.Meta.following:type_name -> keelhaul.journal.Following
 	27, // 23: keelhaul.journal.Swept.leftovers:type_name -> keelhaul.journal.Leftover
-	51, // 24: keelhaul.journal.Catalog.indexes:type_name -> keelhaul.journal.Catalog.Index
-	52, // 25: keelhaul.journal.Indexed.entries:type_name -> keelhaul.journal.Indexed.Entry
+	52, // 24: keelhaul.journal.Catalog.indexes:type_name -> keelhaul.journal.Catalog.Index
+	53, // 25: keelhaul.journal.Indexed.entries:type_name -> keelhaul.journal.Indexed.Entry
 	1,  // 26: keelhaul.journal.Record.outcome:type_name -> keelhaul.journal.Outcome
 	30, // 27: keelhaul.journal.Record.result:type_name -> keelhaul.journal.Result
 	2,  // 28: keelhaul.journal.Count.doubt:type_name -> keelhaul.journal.Doubt
-	48, // 29: keelhaul.journal.Count.passed:type_name -> keelhaul.journal.Numbers
+	49, // 29: keelhaul.journal.Count.passed:type_name -> keelhaul.journal.Numbers
 	34, // 30: keelhaul.journal.Mail.scope:type_name -> keelhaul.journal.Scope
 	2,  // 31: keelhaul.journal.Mail.doubt:type_name -> keelhaul.journal.Doubt
-	35, // 32: keelhaul.journal.Scope.trail:type_name -> keelhaul.journal.Hop
-	36, // 33: keelhaul.journal.Tally.seen:type_name -> keelhaul.journal.HopsSeen
-	34, // 34: keelhaul.journal.Timer.scope:type_name -> keelhaul.journal.Scope
-	30, // 35: keelhaul.journal.Timer.result:type_name -> keelhaul.journal.Result
-	39, // 36: keelhaul.journal.Timer.call:type_name -> keelhaul.journal.Call
-	30, // 37: keelhaul.journal.Call.stop:type_name -> keelhaul.journal.Result
-	29, // 38: keelhaul.journal.Stuck.record:type_name -> keelhaul.journal.Record
-	2,  // 39: keelhaul.journal.Stuck.doubt:type_name -> keelhaul.journal.Doubt
-	34, // 40: keelhaul.journal.Stuck.scope:type_name -> keelhaul.journal.Scope
-	4,  // 41: keelhaul.journal.Scan.stage:type_name -> keelhaul.journal.Scan.Stage
-	43, // 42: keelhaul.journal.ScanStep.rows:type_name -> keelhaul.journal.Row
-	41, // 43: keelhaul.journal.ScanStep.scan:type_name -> keelhaul.journal.Scan
-	5,  // 44: keelhaul.journal.Forgotten.kind:type_name -> keelhaul.journal.Forgotten.Kind
-	47, // 45: keelhaul.journal.Forgotten.losses:type_name -> keelhaul.journal.Loss
-	44, // 46: keelhaul.journal.Release.settled:type_name -> keelhaul.journal.Forgotten
-	44, // 47: keelhaul.journal.Pair.parked:type_name -> keelhaul.journal.Forgotten
-	48, // 48: keelhaul.journal.Pair.abandoned:type_name -> keelhaul.journal.Numbers
-	48, // 49: keelhaul.journal.Pair.dropped:type_name -> keelhaul.journal.Numbers
-	48, // 50: keelhaul.journal.Pair.judged:type_name -> keelhaul.journal.Numbers
-	47, // 51: keelhaul.journal.Pair.losses:type_name -> keelhaul.journal.Loss
-	45, // 52: keelhaul.journal.Pair.releases:type_name -> keelhaul.journal.Release
-	6,  // 53: keelhaul.journal.ScanQuestion.for:type_name -> keelhaul.journal.ScanQuestion.For
-	46, // 54: keelhaul.journal.ScanQuestion.pairs:type_name -> keelhaul.journal.Pair
-	46, // 55: keelhaul.journal.ScanAnswer.pairs:type_name -> keelhaul.journal.Pair
-	44, // 56: keelhaul.journal.ScanAnswer.forgotten:type_name -> keelhaul.journal.Forgotten
-	3,  // 57: keelhaul.journal.Catalog.Index.stage:type_name -> keelhaul.journal.Catalog.Stage
-	58, // [58:58] is the sub-list for method output_type
-	58, // [58:58] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	35, // 32: keelhaul.journal.Scope.redone:type_name -> keelhaul.journal.Redone
+	36, // 33: keelhaul.journal.Scope.trail:type_name -> keelhaul.journal.Hop
+	37, // 34: keelhaul.journal.Tally.seen:type_name -> keelhaul.journal.HopsSeen
+	34, // 35: keelhaul.journal.Timer.scope:type_name -> keelhaul.journal.Scope
+	30, // 36: keelhaul.journal.Timer.result:type_name -> keelhaul.journal.Result
+	40, // 37: keelhaul.journal.Timer.call:type_name -> keelhaul.journal.Call
+	30, // 38: keelhaul.journal.Call.stop:type_name -> keelhaul.journal.Result
+	29, // 39: keelhaul.journal.Stuck.record:type_name -> keelhaul.journal.Record
+	2,  // 40: keelhaul.journal.Stuck.doubt:type_name -> keelhaul.journal.Doubt
+	34, // 41: keelhaul.journal.Stuck.scope:type_name -> keelhaul.journal.Scope
+	4,  // 42: keelhaul.journal.Scan.stage:type_name -> keelhaul.journal.Scan.Stage
+	44, // 43: keelhaul.journal.ScanStep.rows:type_name -> keelhaul.journal.Row
+	42, // 44: keelhaul.journal.ScanStep.scan:type_name -> keelhaul.journal.Scan
+	5,  // 45: keelhaul.journal.Forgotten.kind:type_name -> keelhaul.journal.Forgotten.Kind
+	48, // 46: keelhaul.journal.Forgotten.losses:type_name -> keelhaul.journal.Loss
+	45, // 47: keelhaul.journal.Release.settled:type_name -> keelhaul.journal.Forgotten
+	45, // 48: keelhaul.journal.Pair.parked:type_name -> keelhaul.journal.Forgotten
+	49, // 49: keelhaul.journal.Pair.abandoned:type_name -> keelhaul.journal.Numbers
+	49, // 50: keelhaul.journal.Pair.dropped:type_name -> keelhaul.journal.Numbers
+	49, // 51: keelhaul.journal.Pair.judged:type_name -> keelhaul.journal.Numbers
+	48, // 52: keelhaul.journal.Pair.losses:type_name -> keelhaul.journal.Loss
+	46, // 53: keelhaul.journal.Pair.releases:type_name -> keelhaul.journal.Release
+	6,  // 54: keelhaul.journal.ScanQuestion.for:type_name -> keelhaul.journal.ScanQuestion.For
+	47, // 55: keelhaul.journal.ScanQuestion.pairs:type_name -> keelhaul.journal.Pair
+	47, // 56: keelhaul.journal.ScanAnswer.pairs:type_name -> keelhaul.journal.Pair
+	45, // 57: keelhaul.journal.ScanAnswer.forgotten:type_name -> keelhaul.journal.Forgotten
+	3,  // 58: keelhaul.journal.Catalog.Index.stage:type_name -> keelhaul.journal.Catalog.Stage
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_internal_journal_journalpb_journal_proto_init() }
@@ -5504,14 +5592,15 @@ func file_internal_journal_journalpb_journal_proto_init() {
 	}
 	file_internal_journal_journalpb_journal_proto_msgTypes[8].OneofWrappers = []any{}
 	file_internal_journal_journalpb_journal_proto_msgTypes[22].OneofWrappers = []any{}
-	file_internal_journal_journalpb_journal_proto_msgTypes[36].OneofWrappers = []any{}
+	file_internal_journal_journalpb_journal_proto_msgTypes[28].OneofWrappers = []any{}
+	file_internal_journal_journalpb_journal_proto_msgTypes[37].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_journal_journalpb_journal_proto_rawDesc), len(file_internal_journal_journalpb_journal_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   46,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

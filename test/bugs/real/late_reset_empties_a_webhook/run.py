@@ -12,11 +12,18 @@ RECEIVER = """
 import http.server, json, sqlite3, sys
 db = sqlite3.connect(sys.argv[1], timeout=30)
 db.execute("CREATE TABLE IF NOT EXISTS actor (key PRIMARY KEY, position, state)")
+db.execute("CREATE TABLE IF NOT EXISTS copy (n)")
 class Hook(http.server.BaseHTTPRequestHandler):
     def do_POST(self):
         page = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
         with db:
-            if page.get("reset"):
+            db.execute("BEGIN IMMEDIATE")
+            high = db.execute("SELECT coalesce(max(n), 0) FROM copy").fetchone()[0]
+            if page.get("copy", 0) < high:
+                self.send_response(409)
+                return self.end_headers()
+            db.execute("INSERT INTO copy VALUES (?)", (page.get("copy", 0),))
+            if page.get("reset") and page.get("copy", 0) > high:
                 db.execute("DELETE FROM actor")
             for a in page["actors"] + page["turns"]:
                 db.execute("INSERT INTO actor VALUES (?, ?, ?) ON CONFLICT (key) DO UPDATE SET position = excluded.position, state = excluded.state "
