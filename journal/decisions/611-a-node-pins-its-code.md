@@ -30,5 +30,5 @@ The interpreter is left out of the name, or a security update of Python would le
 - Native modules, and those with a loader of their own, are hashed and not pinned. If one changes, the node starts no more workers until it is restarted.
 - So it is under `python -I`, and for what Node.js loads by `--require`, or imports in an ES module that was required.
 - If the command sets `PYTHONPATH` or `NODE_OPTIONS` anew, a worker that finds that it has loaded other code starts again with the pin in front. That needs the new files to load as far as `serve`.
-- Data files are neither hashed nor pinned. Nor is what is first imported after the start by a computed name, or by a library, or in a thread of Node.js.
+- Data files [are pinned since](716-a-node-pins-its-data-files.md), and not hashed. Neither holds for what is first imported after the start by a computed name, or by a library, or in a thread of Node.js.
 - Not tried: macOS.

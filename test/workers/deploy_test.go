@@ -201,8 +201,14 @@ spec.loader.exec_module(rates)`
 	thread.name = "starts a thread"
 	thread.texts[0] = `import { Worker } from "node:worker_threads"; import { once } from "node:events";
 		await once(new Worker(new URL("./rates.mjs", import.meta.url)), "exit");` + thread.texts[0]
+	required := programs[3]
+	required.name, required.files[1], required.files[2] = "required ES modules", "rates.mjs", "prices.mjs"
+	required.texts = [3]string{
+		strings.NewReplacer("rates.json", "prices.mjs", "extras/late.cjs", "prices.mjs").Replace(required.texts[0]),
+		"export const cents = PRICE;", `export { cents } from "./rates.mjs";`,
+	}
 	for _, p := range []program{
-		stack, thread,
+		stack, thread, required,
 		inPython("loads by path", "", byPath),
 		inPython("loads by path ahead of the library", byPath, ""),
 		inPython("runs a path", "", `import runpy, types; rates = types.SimpleNamespace(**runpy.run_path("rates.py"))`),
@@ -224,6 +230,97 @@ assert os.fstat(7).st_size == 0 or os.fstat(7).st_mode & 0o004`),
 			p.write(t, dir, [3]string{"10", "10", "10"})
 			must.Do(t, os.WriteFile(filepath.Join(dir, "extras/added.py"), nil, 0o600))
 			m.replaceWorkers()
+			if cents := m.buy("replaced"); cents != "5" {
+				t.Errorf("it charged %q cents, and its release charges 5", cents)
+			}
+		})
+	}
+}
+
+func TestWhatAProgramReadsAsItLoadsIsOfItsRelease(t *testing.T) {
+	// Its second file is replaced, and then deleted. Beside the last, the next release has one more.
+	variant := func(p program, name, from, to, file, text string) program {
+		p.name, p.texts[0], p.files[1], p.texts[1] = name, strings.Replace(p.texts[0], from, to, 1), file, text
+		return p
+	}
+	inPython := func(name, cents string) program {
+		p := variant(programs[0], name, "import rates", "", "extras/rates.txt", "PRICE")
+		p.texts[0] = "import glob, os, pathlib, pkgutil, runpy, types\nrates = types.SimpleNamespace(CENTS=" + cents + ")" + p.texts[0]
+		return p
+	}
+	inNode := func(name, cents string) program {
+		return variant(programs[2], name, `import * as rates from "./rates.mjs";`, `import fs, { readFileSync } from "node:fs";
+			import { readFile, readdir } from "node:fs/promises"; import vm from "node:vm"; import { text } from "node:stream/consumers";
+			const rates = { cents: Number(`+cents+") };", "extras/rates.txt", "PRICE")
+	}
+	plugins := variant(programs[0], "Python, plugins", "import rates", `import pathlib, runpy, types
+rates = types.SimpleNamespace(CENTS=sum(runpy.run_path(str(p))["CENTS"] for p in pathlib.Path("extras").glob("*r*.py")))`, "extras/rates.py", "CENTS = PRICE")
+	withVariable := inNode("Node.js, with the variable set", `readFileSync("extras/rates.txt")`)
+	withVariable.command = "NODE_OPTIONS= " + withVariable.command
+	for _, p := range []program{
+		inPython("Python, open", `int(open("extras/rates.txt").read())`),
+		inPython("Python, pathlib", `int(pathlib.Path(__file__).with_name("extras").joinpath("rates.txt").read_text())`),
+		inPython("Python, glob", `sum(int(open(name).read()) for name in glob.glob("extras/*.txt"))`),
+		inPython("Python, listdir", `sum(int(open("extras/" + name).read()) for name in os.listdir("extras") if "txt" in name)`),
+		inPython("Python, loader", `int(__loader__.get_data("extras/rates.txt"))`),
+		plugins,
+		inNode("Node.js, at once", `readFileSync(new URL("extras/rates.txt", import.meta.url))`),
+		inNode("Node.js, promise", `await readFile("extras/rates.txt", "utf8")`),
+		inNode("Node.js, stream", `await text(fs.createReadStream("extras/rates.txt"))`),
+		inNode("Node.js, folder", `(await readdir("extras")).filter((f) => f.endsWith("txt")).map((f) => readFileSync("extras/" + f)).join("")`),
+		inNode("Node.js, vm", `vm.runInThisContext(readFileSync("extras/rates.txt", "utf8"), { filename: process.cwd() + "/extras/rates.txt" })`),
+		withVariable,
+	} {
+		t.Run(p.name, func(t *testing.T) {
+			t.Parallel()
+			dir, env := p.install(t)
+			p.write(t, dir, [3]string{})
+			m := startNode(t, fmt.Sprintf("cd '%s' && %s", dir, p.command), env)
+			p.write(t, dir, [3]string{1: "10"})
+			must.Do(t, os.WriteFile(filepath.Join(dir, "extras/more.txt"), []byte("7"), 0o600))
+			must.Do(t, os.WriteFile(filepath.Join(dir, "extras/more.py"), []byte("CENTS = 7"), 0o600))
+			for _, deploy := range []string{"replaced", "deleted"} {
+				m.replaceWorkers()
+				if cents := m.buy(deploy); cents != "5" {
+					t.Fatalf("with its file %s, it charged %q cents, and its release charges 5", deploy, cents)
+				} else if p == withVariable { // which must load as far as serve without the pin
+					break
+				}
+				must.Do(t, os.RemoveAll(filepath.Join(dir, p.files[1])))
+			}
+		})
+	}
+}
+
+func TestASourceThatOnlyTheNextReleaseHasRunsInNoWorker(t *testing.T) {
+	t.Parallel()
+	p := programs[0]
+	p.texts[0] = strings.Replace(pythonApp, "import rates", `import os, rates, runpy
+if os.path.exists("override.py"): rates.CENTS = runpy.run_path("override.py")["CENTS"]`, 1)
+	dir, env := p.install(t)
+	p.write(t, dir, [3]string{})
+	m := startNode(t, fmt.Sprintf("cd '%s' && %s", dir, p.command), env)
+	must.Do(t, os.WriteFile(filepath.Join(dir, "override.py"), []byte("CENTS = 10"), 0o600))
+	m.replaceWorkers()
+	m.await("/readyz", "", "", "code has changed")
+}
+
+func TestThePinFindsWhatAnImportNames(t *testing.T) {
+	nested, folder := programs[0], programs[3]
+	nested.files[2], nested.texts[0] = "extras/eu/late.py", strings.Replace(pythonApp, "from extras", "from extras.eu", 1)
+	folder.files[1], folder.texts[1] = "node_modules/tariff/rates/index.js", `exports.cents = PRICE + require("../rates.json").cents - 100;`
+	folder.texts[0] = strings.Replace(folder.texts[0], "./rates.json", "tariff", 1)
+	for _, p := range []program{nested, folder} {
+		t.Run(p.name, func(t *testing.T) {
+			t.Parallel()
+			dir, env := p.install(t)
+			must.Do(t, os.MkdirAll(filepath.Join(dir, "extras/eu"), 0o700))
+			must.Do(t, os.MkdirAll(filepath.Join(dir, "node_modules/tariff/rates"), 0o700))
+			must.Do(t, os.WriteFile(filepath.Join(dir, "node_modules/tariff/index.js"), []byte(`module.exports = require("./rates/");`), 0o600))
+			must.Do(t, os.WriteFile(filepath.Join(dir, "node_modules/tariff/rates.json"), []byte(`{"cents": 100}`), 0o600))
+			p.write(t, dir, [3]string{})
+			m := startNode(t, fmt.Sprintf("cd '%s' && %s", dir, p.command), env)
+			p.write(t, dir, [3]string{2: "10"})
 			if cents := m.buy("replaced"); cents != "5" {
 				t.Errorf("it charged %q cents, and its release charges 5", cents)
 			}
@@ -277,13 +374,7 @@ spec = importlib.util.spec_from_loader("rates", Own("rates", "rates.py"))
 sys.modules["rates"] = importlib.util.module_from_spec(spec)
 spec.loader.exec_module(sys.modules["rates"])` + pythonApp
 	preloaded.command = "node --require ./rates.json app.cjs"
-	required := programs[3]
-	required.name, required.files[1], required.files[2] = "required ES modules", "rates.mjs", "prices.mjs"
-	required.texts = [3]string{
-		strings.NewReplacer("rates.json", "prices.mjs", "extras/late.cjs", "prices.mjs").Replace(required.texts[0]),
-		"export const cents = PRICE;", `export { cents } from "./rates.mjs";`,
-	}
-	for _, p := range []program{ownLoader, preloaded, required} {
+	for _, p := range []program{ownLoader, preloaded} {
 		t.Run(p.name, func(t *testing.T) {
 			t.Parallel()
 			dir, env := p.install(t)

@@ -122,6 +122,11 @@ class Flag(BaseModel, frozen=True):
     kind: Lenient
 
 
+class ByValue(BaseModel, Generic[T]):
+    model_config = ConfigDict(use_enum_values=True)
+    item: T
+
+
 SortedFees = Annotated[set[int], PlainSerializer(lambda fees: sorted(fees), return_type=list[int])]
 
 
@@ -174,6 +179,10 @@ class Loads(TestCase):
             (set[Lenient], '["new"]', "otherwise by Lenient"),
             (set[Flag], '[{"kind":"new"}]', "otherwise by Lenient"),
             (dict[Lenient, int], '{"new":7,"other":9}', "key would be saved otherwise by Lenient"),
+            (ByValue[Lenient], '{"item":"new"}', "otherwise by Lenient"),
+            (ByValue[list[Lenient | None]], '{"item":[null,"new"]}', "otherwise by Lenient"),
+            (ByValue[set[Lenient]], '{"item":["new"]}', "otherwise by Lenient"),
+            (ByValue[dict[Lenient, int]], '{"item":{"new":7}}', "otherwise by Lenient"),
             (dict[Lenient, Decimal], '{"other":"007"}', "otherwise by Decimal"),
             (pydantic.create_model("Half", n=(Decimal, ".50")), '{"n":".25"}', "otherwise by Decimal"),
             (Tagged, '{"cents":"5"}', "otherwise by int"),

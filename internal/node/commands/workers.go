@@ -73,7 +73,7 @@ func (p Program) Describe(ctx context.Context) (app.Registry, app.Services, erro
 	if p.Worker == "" {
 		return p.whole(nil, nil)
 	}
-	pinned, err := worker.Pin(ctx, p.Worker)
+	pinned, err := worker.PinCode(ctx, p.Worker)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -1,16 +1,17 @@
 // Which release a worker is: all the files that it has loaded, and those that its own name in a later import.
-// A node's first worker writes them into the pin, which the node gives to all later ones. See pinned.ts.
+// A node's first worker writes them into the pin, which the node gives to all later ones.
+// The second adds the data files that it has read. See pinned.ts.
 
 import { spawnSync } from "node:child_process";
 import { createHash } from "node:crypto";
-import { closeSync, fstatSync, readFileSync, readSync, statSync, writeFileSync } from "node:fs";
+import { closeSync, fstatSync, readFileSync, readSync, statSync, writeFileSync, writeSync } from "node:fs";
 import { Session } from "node:inspector";
 import Module, { createRequire } from "node:module";
 import { basename, isAbsolute } from "node:path";
 import { fileURLToPath } from "node:url";
 
 import { Literal } from "./forms.js";
-import { IN_FORCE, PIN_FILE, PIN_VARIABLE, PRELOAD } from "./pinned.js";
+import { DATA, type Data, type DataFiles, IN_FORCE, PIN_FILE, PIN_VARIABLE, PRELOAD } from "./pinned.js";
 
 interface Pin {
   preload: string;
@@ -21,6 +22,9 @@ interface Pin {
   /** By path. Native modules have no source. */
   sources: Record<string, string>;
   digests: Record<string, string>;
+  /** The files that each of the program's own names, by those names. */
+  resolved: Record<string, Record<string, string>>;
+  data?: Data;
 }
 
 /** The hello's fields. */
@@ -39,14 +43,16 @@ export function identify(): Build {
 function writePin(): Build {
   const main = process.argv[1] && resolve(process.argv[1], process.argv[1]);
   const command = process.argv.map((word) => basename(word)).join();
-  const pin: Pin = { preload: PRELOAD, command, main, late: [], sources: {}, digests: {} };
+  const pin: Pin = { preload: PRELOAD, command, main, late: [], sources: {}, digests: {}, resolved: {} };
   const files = loadedFiles();
   for (const file of files) {
     const content = readFileSync(file);
     pin.digests[file] = digestOf(content);
     if (file.endsWith(".node")) continue;
     pin.sources[file] = content.toString();
-    for (const other of installed(file) ? [] : importedBy(file, pin.sources[file])) {
+    if (installed(file)) continue;
+    pin.resolved[file] = importedBy(file, pin.sources[file]);
+    for (const other of Object.values(pin.resolved[file])) {
       if (!files.has(other)) pin.late.push(other);
       files.add(other);
     }
@@ -60,6 +66,7 @@ function checkPin(size: number, launchedMs: number): Literal {
   const text = Buffer.alloc(size);
   readSync(PIN_FILE, text, 0, size, 0);
   const pin = JSON.parse(text.toString()) as Pin;
+  const data = (globalThis as Record<symbol, DataFiles | undefined>)[Symbol.for(DATA)]?.end();
   const served = (globalThis as Record<symbol, Map<string, string> | undefined>)[Symbol.for(IN_FORCE)];
   if (served) forgetUnserved(served, launchedMs);
   const files = new Set([...loadedFiles(served), ...pin.late.filter((file) => served?.has(file) || isFile(file))]);
@@ -74,8 +81,22 @@ function checkPin(size: number, launchedMs: number): Literal {
   const digests = [...files].map((file) => (asPinned(file) ? pin.digests[file]! : digestAsLoaded(file, launchedMs)));
   const code = codeOf(digests);
   const needsPin = pin.late.length > 0 || code.json !== codeOf(Object.values(pin.digests)).json;
-  if (needsPin && !served && process.env._KEELHAUL_WORKER === "1") startAgain();
+  const needsData = !pin.data || Object.keys(pin.data.files).some((file) => !(file in pin.sources) || !installed(file));
+  if (((needsPin && !served) || (needsData && !data)) && process.env._KEELHAUL_WORKER === "1") startAgain();
+  if (data && !pin.data) saveData(pin, data, launchedMs);
   return code;
+}
+
+/** Leaves out what the program writes itself, and the listings of folders from which it has loaded nothing. */
+function saveData(pin: Pin, data: Data, launchedMs: number): void {
+  const kept = (file: string): boolean => (statSync(file, { throwIfNoEntry: false })?.ctimeMs ?? Infinity) <= launchedMs;
+  const files = Object.fromEntries(Object.entries(data.files).filter(([file]) => kept(file)));
+  const loaded = [...Object.keys(files), ...Object.keys(pin.sources)];
+  const listings = Object.entries(data.listings).filter(
+    ([folder]) => kept(folder) && loaded.some((file) => file.startsWith(`${folder}/`)),
+  );
+  const text = Buffer.from(JSON.stringify({ ...pin, data: { cwd: data.cwd, files, listings: Object.fromEntries(listings) } }));
+  for (let at = 0; at < text.length; ) at += writeSync(PIN_FILE, text, at, text.length - at, at); // it only grows
 }
 
 /** What a required ES module imports passes no hook. A text that is neither the pin's nor the disk's is a compiler's. */
@@ -129,9 +150,9 @@ function loadedFiles(served?: Map<string, string>): Set<string> {
 }
 
 /** Finds the files that a source names in `import`, `import()` or `require()`, and runs nothing. */
-function importedBy(file: string, source: string): string[] {
+function importedBy(file: string, source: string): Record<string, string> {
   const imports = source.matchAll(/\b(?:from|import|require)\s*\(?\s*["'](\.\.?\/[^"'\n]+)["']/g);
-  return [...imports].flatMap(([, name]) => resolve(name!, file) ?? []);
+  return Object.fromEntries([...imports].map(([, name]) => [name!, resolve(name!, file)]).filter(([, found]) => found));
 }
 
 function resolve(name: string, from: string): string | undefined {

@@ -1,10 +1,131 @@
-// Has Node.js load the code that its node started with, whatever a deploy has done to the files since.
+// Has Node.js load the code and the data that its node started with, whatever a deploy has done to the files since.
 // It runs ahead of the program, and is text so that it survives a bundler. build.ts makes the pin, and checks it.
 
 export const PIN_FILE = 7;
 
 /** Under this name `globalThis` has the sources that are loaded in place of their files, by path. */
 export const IN_FORCE = "keelhaul.pinned";
+
+/** Under this one it has the {@link DataFiles}, if the pin is in force. */
+export const DATA = "keelhaul.data";
+
+/** What a program has read as it loaded, by path. The node's second worker records it. */
+export interface Data {
+  cwd: string;
+  /** A stamp changes with its file's content, which is in base64. Files that there was no room for have none. */
+  files: Record<string, { stamp: string; content?: string }>;
+  listings: Record<string, string[]>;
+}
+
+export interface DataFiles {
+  /** Ends the loading. What a provider reads later comes from the disk. */
+  end(): Data;
+}
+
+/** A function of the pin and of modules. It has `fs` read a copy of each file that has changed, and gives the DataFiles. */
+const PIN_DATA = `(pin, fs, Module, path, { fileURLToPath }) => {
+  const { readFileSync, readdirSync, statSync } = fs;
+  const cwd = process.cwd(), recording = !pin.data, data = pin.data ?? { cwd, files: {}, listings: {} };
+  const fromDisk = new Map();
+  let loading = true, busy = false, room = 64 << 20, copies;
+
+  const giveUp = (file) => { // The program might catch an error, and go on.
+    fs.writeSync(2, "keelhaul: " + file + " has changed since the node started, and is not pinned\\n");
+    process.exit(1);
+  };
+  const stampOf = (file) => {
+    try {
+      const status = statSync(file, { bigint: true });
+      return status.isFile() ? [status.ino, status.size, status.ctimeNs].join() : "";
+    } catch {
+      return "";
+    }
+  };
+  const keyOf = (file, known) => // A deploy may have moved a link to the working folder.
+    !(file in known) && (file + "/").startsWith(cwd + "/") ? data.cwd + file.slice(cwd.length) : file;
+
+  const record = (file, stamp) => {
+    const size = statSync(file).size, content = size <= room ? readFileSync(file) : undefined;
+    room -= content?.length ?? 0;
+    const source = pin.sources[file];
+    if (source === undefined) return { stamp, content: content?.toString("base64") };
+    return { stamp: source === content?.toString() ? stamp : "changed" };
+  };
+  const locate = (file) => {
+    const key = keyOf(file, data.files), stamp = stampOf(file);
+    if (recording && stamp) data.files[key] ??= record(file, stamp);
+    const kept = data.files[key];
+    if (recording || !kept) return;
+    if (kept.stamp === stamp) return void fromDisk.set(file, stamp);
+    const content = pin.sources[key] ?? (kept.content === undefined ? giveUp(key) : Buffer.from(kept.content, "base64"));
+    copies ??= fs.mkdtempSync(path.join(process.env.TMPDIR ?? "/tmp", "keelhaul-"));
+    const copy = path.join(fs.mkdtempSync(copies + "/"), path.basename(file));
+    fs.writeFileSync(copy, content);
+    return copy;
+  };
+  const locateFolder = (folder, options) => {
+    const key = keyOf(folder, data.listings), list = () => readdirSync(folder, { recursive: !!options?.recursive });
+    if (recording && fs.existsSync(folder)) data.listings[key] = list();
+    return recording ? undefined : data.listings[key];
+  };
+
+  // It is left alone by the machine's own files, such as tokens, which expire.
+  const pinned = (given, find, options) => {
+    if (!loading || busy || !(typeof given === "string" || given?.protocol === "file:")) return;
+    const file = path.resolve(typeof given === "string" ? given : fileURLToPath(given));
+    busy = true;
+    try {
+      return /^[/](proc|sys|run|var[/]run)[/]/.test(file) ? undefined : find(file, options);
+    } catch (error) {
+      if (!recording) giveUp(file);
+    } finally {
+      busy = false;
+    }
+  };
+  const onlyReads = (flag) => flag === undefined || flag === "r" || flag === 0 || typeof flag === "function";
+  for (const [owner, names] of [[fs, ["readFileSync", "readFile", "openSync", "open"]], [fs.promises, ["readFile", "open"]]]) {
+    for (const name of names) {
+      const real = owner[name], flagOf = (options) => (name.startsWith("open") ? options : options?.flag);
+      owner[name] = (file, ...rest) => real((onlyReads(flagOf(rest[0])) && pinned(file, locate)) || file, ...rest);
+    }
+  }
+  const asListed = (folder, options, found) => {
+    const names = pinned(folder, locateFolder, options);
+    if (!names) return found;
+    if (!options?.withFileTypes) return options?.encoding === "buffer" ? names.map((name) => Buffer.from(name)) : [...names];
+    const start = typeof folder === "string" ? folder : fileURLToPath(folder);
+    const nameOf = (entry) => path.relative(start, path.join(entry.parentPath ?? entry.path ?? start, String(entry.name)));
+    const entries = new Map(found.map((entry) => [nameOf(entry), entry]));
+    return names.map((name) => entries.get(name) ?? giveUp(path.join(start, name)));
+  };
+  const { readdir } = fs, { readdir: readdirLater } = fs.promises;
+  fs.readdirSync = (folder, options) => asListed(folder, options, readdirSync(folder, options));
+  fs.promises.readdir = async (folder, options) => asListed(folder, options, await readdirLater(folder, options));
+  fs.readdir = (folder, ...rest) => {
+    const done = rest.pop();
+    readdir(folder, ...rest, (error, found) => (error ? done(error) : done(null, asListed(folder, rest[0], found))));
+  };
+  Module.syncBuiltinESMExports();
+
+  return {
+    end() {
+      loading = false;
+      if (copies) fs.rmSync(copies, { recursive: true });
+      for (const [file, stamp] of fromDisk) if (stampOf(file) !== stamp) giveUp(file); // perhaps while it was being read
+      const { files, listings } = data;
+      data.files = data.listings = {};
+      return { cwd, files, listings };
+    },
+    fromDisk(read) {
+      busy = true;
+      try {
+        return read();
+      } finally {
+        busy = false;
+      }
+    },
+  };
+}`;
 
 const HOOKS = `
 let main, sources;
@@ -22,17 +143,19 @@ export async function load(url, context, next) {
 }`;
 
 /** A function of the pin, and of the modules that it needs. */
-export const PRELOAD = `(pin, fs, Module, path, { pathToFileURL }) => {
+export const PRELOAD = `(pin, fs, Module, path, url) => {
   process.env.NODE_OPTIONS = process.env.NODE_OPTIONS.replace(/--import=data:\\S*keelhaul\\S* ?/, "");
   if (!process.env.NODE_OPTIONS) delete process.env.NODE_OPTIONS;
   // It may be some other program of the same line.
   if (process.argv.map((word) => path.basename(word)).join() !== pin.command) return;
 
+  const data = (globalThis[Symbol.for("${DATA}")] = (${PIN_DATA})(pin, fs, Module, path, url));
+  const onDisk = (file) => data.fromDisk(() => fs.readFileSync(file, "utf8"));
   const sources = new Map(Object.entries(pin.sources).filter(([file]) => !Module._cache[file]));
   const unchanged = () => {
     try {
       const main = fs.realpathSync(Module._resolveFilename(process.argv[1], null, true));
-      return main === pin.main && [...sources].every(([file, text]) => fs.readFileSync(file, "utf8") === text);
+      return main === pin.main && [...sources].every(([file, text]) => onDisk(file) === text);
     } catch {
       return false;
     }
@@ -43,9 +166,17 @@ export const PRELOAD = `(pin, fs, Module, path, { pathToFileURL }) => {
   const { _resolveFilename, _extensions: { ".js": loadScript, ".json": loadJson } } = Module;
   const { _compile } = Module.prototype;
   Module._resolveFilename = function (request, parent, ...rest) {
-    const stem = request.startsWith(".") && parent?.path ? path.resolve(parent.path, request) : request;
-    const file = ["", ".js", ".json", "/index.js"].map((end) => stem + end).find((file) => sources.has(file));
-    return file ?? _resolveFilename.call(this, request, parent, ...rest);
+    const file = pin.resolved[parent?.filename]?.[request] ?? request;
+    if (sources.has(file)) return file;
+    try {
+      return _resolveFilename.call(this, request, parent, ...rest);
+    } catch (error) { // A deploy may have deleted it.
+      const stem = request.startsWith(".") && parent?.path ? path.resolve(parent.path, request) : request;
+      const ends = /(^|[/])[.]{0,2}$/.test(request) ? ["/index.js"] : ["", ".js", ".json", "/index.js"];
+      const found = ends.map((end) => stem + end).find((file) => sources.has(file));
+      if (found) return found;
+      throw error;
+    }
   };
   Module._extensions[".js"] = (module, file) =>
     sources.has(file) && !fs.existsSync(file) ? module._compile("", file) : loadScript(module, file);
@@ -53,14 +184,14 @@ export const PRELOAD = `(pin, fs, Module, path, { pathToFileURL }) => {
     sources.has(file) ? (module.exports = JSON.parse(sources.get(file).trim())) : loadJson(module, file);
   Module.prototype._compile = function (text, file, ...rest) {
     // A compiler's hook has read the disk, so the worker's check must do that too.
-    const compiled = sources.has(file) && text && text.trim() !== fs.readFileSync(file, "utf8").trim();
+    const compiled = sources.has(file) && text && text.trim() !== sources.get(file).trim() && text.trim() !== onDisk(file).trim();
     if (compiled) sources.delete(file);
     return _compile.call(this, sources.get(file) ?? text, file, ...rest);
   };
 
-  const byUrl = new Map([...sources].map(([file, text]) => [pathToFileURL(file).href, text]));
+  const byUrl = new Map([...sources].map(([file, text]) => [url.pathToFileURL(file).href, text]));
   const hooks = "data:text/javascript," + encodeURIComponent(${JSON.stringify(HOOKS)});
-  Module.register(hooks, { data: { main: pathToFileURL(pin.main).href, sources: byUrl } });
+  Module.register(hooks, { data: { main: url.pathToFileURL(pin.main).href, sources: byUrl } });
   globalThis[Symbol.for("${IN_FORCE}")] = sources;
 }`;
 

@@ -1,6 +1,7 @@
 """Which release a worker is: all the modules that it has loaded or names in an import, but for Python's own.
 
-A node's first worker writes those into the pin, which the node gives to all later ones. See ``_pinned.py``.
+A node's first worker writes those into the pin, which the node gives to all later ones.
+The second adds the data files that it has read. See ``_pinned.py``.
 """
 
 from __future__ import annotations
@@ -15,7 +16,7 @@ import sys
 import time
 from collections.abc import Iterator
 from dataclasses import dataclass
-from importlib.machinery import FileFinder, ModuleSpec, SourceFileLoader
+from importlib.machinery import FileFinder, ModuleSpec, PathFinder, SourceFileLoader
 from importlib.util import resolve_name
 from pathlib import Path
 from types import ModuleType
@@ -83,8 +84,6 @@ def identify(own: set[str]) -> dict[str, Any]:
 
 
 def _write_pin(own: set[str]) -> dict[str, Any]:
-    import zipfile
-
     modules = _loaded()
     modules |= _run_by_path({os.path.abspath(module.path) for module in modules.values()})
     contents: dict[str, bytes] = {}
@@ -106,14 +105,38 @@ def _write_pin(own: set[str]) -> dict[str, Any]:
         "digests": digests,
         "generated": generated,
         "listings": _listings({os.path.dirname(modules[name].path) for name in generated}),
+        "library": contents[_pinned.__name__],
+        "data": None,
+        "unserved": set(),
         "sources": {m.path: contents[name] for name, m in modules.items() if type(m.loader) is SourceFileLoader},
     }
-    with open(_pinned.DESCRIPTOR, "r+b", closefd=False) as file:
-        file.write(marshal.dumps(fields))
-        with zipfile.ZipFile(file, "a") as archive:  # a zip is read from its end
-            archive.writestr("sitecustomize.py", contents[_pinned.__name__])
+    _save(fields)
     pin = {"variable": "PYTHONPATH", "value": _pinned.ARCHIVE, "separator": os.pathsep}
     return {"code": fields["code"], "pin": pin}
+
+
+def _save(fields: dict[str, Any]) -> None:
+    import zipfile
+
+    with open(_pinned.DESCRIPTOR, "r+b", closefd=False) as file:
+        file.seek(0)
+        file.truncate()
+        file.write(marshal.dumps(fields))
+        with zipfile.ZipFile(file, "a") as archive:  # a zip is read from its end
+            archive.writestr("sitecustomize.py", fields["library"])
+
+
+def _save_data(pin: Pin, unserved: set[str]) -> None:
+    """Leaves out what the program writes itself, and the listings of folders from which it has loaded nothing."""
+    files = {path: kept for path, kept in pin.data.files.items() if not _written_since_launch(path)}
+    loaded = [*files, *map(os.path.abspath, pin.served)]
+    listings = {
+        folder: names
+        for folder, names in pin.data.listings.items()
+        if any(path.startswith(folder + os.sep) for path in loaded)
+        and not any(_written_since_launch(os.path.join(folder, name)) for name in names if not name.endswith(os.sep))
+    }
+    _save(pin.fields | {"data": {"roots": pin.data.roots, "files": files, "listings": listings}, "unserved": unserved})
 
 
 def _check_pin() -> int:
@@ -123,7 +146,8 @@ def _check_pin() -> int:
     else:
         pin = Pin()
         pin.enforce()  # for what is imported later
-    pin.listings.clear()  # they are for the program's loading
+    pin.data.end()
+    pin.listings = {}  # they are for the program's loading
     digests, modules = dict(pin.digests), _loaded()
     if pin.generated - modules.keys():  # so the program generates its modules under fresh names
         modules = {name: m for name, m in modules.items() if name in digests or not _written_since_launch(m.path)}
@@ -134,9 +158,23 @@ def _check_pin() -> int:
         # A library's threads may be further with their imports than they were in the first worker.
         if module.path not in pin.served and (name in digests or not module.installed):
             digests[name] = _digest_as_loaded(module)
-    if digests != pin.digests and _pinned.NAME not in sys.modules and os.environ[WORKER] == "1":
-        _start_again()
+    unserved = _run_from_disk(pin, {os.path.abspath(module.path) for module in modules.values()})
+    if not pin.data.recording:
+        digests |= {_BY_PATH + path: b"" for path in unserved - pin.fields["unserved"]}
+    if _pinned.NAME not in sys.modules and os.environ[WORKER] == "1":
+        if digests != pin.digests or pin.data.recording or pin.data.have_changed():
+            _start_again()
+    if pin.data.recording:
+        _save_data(pin, unserved)
+    pin.fields.clear()
+    pin.data.files.clear()
     return _code_of(digests)
+
+
+def _run_from_disk(pin: Pin, modules: set[str]) -> set[str]:
+    """Gives the program's own sources that were run by their paths, and are not in the pin."""
+    sources = [_Module(path, None) for path in pin.unserved - modules if path.endswith(".py")]
+    return {s.path for s in sources if not (s.installed or s.standard or _written_since_launch(s.path))}
 
 
 def _start_again() -> None:
@@ -217,7 +255,7 @@ def _find(name: str) -> Iterator[tuple[str, _Module]]:
     for depth in range(1, len(parts) + 1):
         name = ".".join(parts[:depth])
         try:
-            spec = next(filter(None, (finder.find_spec(name, folders) for finder in sys.meta_path)), None)
+            spec = _spec_of(name, folders)
             folders = list(spec.submodule_search_locations or []) if spec else []
         except Exception:  # such as from a finder that needs the package to be loaded
             return
@@ -225,3 +263,10 @@ def _find(name: str) -> Iterator[tuple[str, _Module]]:
             yield name, _Module(spec.origin, spec.loader)
         if not folders:
             return
+
+
+def _spec_of(name: str, folders: list[str] | None) -> ModuleSpec | None:
+    try:
+        return next(filter(None, (finder.find_spec(name, folders) for finder in sys.meta_path)), None)
+    except KeyError:  # A folder without __init__.py looks for its parent among the loaded modules, if it has one.
+        return PathFinder.find_spec(name.rpartition(".")[2], folders)

@@ -16,7 +16,11 @@ class Layout:
 
     def __init__(self, core_schema: Any) -> None:
         self._names: dict[type, dict[str, str]] = {}
+        self.enums: set[type] = set()
+        """With ``use_enum_values`` a value does not show that one of them has read it."""
         for part, _ in schemas_in(core_schema):
+            if part["type"] == "enum":
+                self.enums.add(part["cls"])
             if part["type"] in ("model", "dataclass") and not part.get("root_model"):
                 inner = part["schema"]
                 while "fields" not in inner and "schema" in inner:  # a validator

@@ -42,6 +42,9 @@ def changes(layout: Layout, value: Any, given: Any, written: Any, path: Path = (
         if isinstance(value, dict) and isinstance(given, dict) and isinstance(first := next(iter(value), None), Enum):
             if any(not has(written, (key,)) and _respells(type(first), key) for key in given):
                 yield loss(path, f"a key would be saved otherwise by {type(first).__name__}: keep its type, or migrate")
+        elif isinstance(value, dict) and isinstance(given, dict) and isinstance(written, dict):
+            for key in given.keys() - written.keys():
+                yield from _by_enums(layout, key, list(written), path)
         for _, part, key in layout.parts(value, given):
             if key is None:
                 yield from changes(layout, part, given, written, path)
@@ -49,6 +52,15 @@ def changes(layout: Layout, value: Any, given: Any, written: Any, path: Path = (
                 yield from changes(layout, part, given[key], written[key], (*path, key))
     elif not isinstance(value, (datetime, time)) and _respells(type(value), given):  # a time is its instant and offset
         yield loss(path, f"it would be saved otherwise by {type(value).__name__}: keep its type, or migrate")
+    elif not isinstance(value, Enum):
+        yield from _by_enums(layout, given, [written], path)
+
+
+def _by_enums(layout: Layout, given: Any, written: list[Any], path: Path) -> Iterator[ValidationError]:
+    """Finds an enum that reads a stored name as one of those that would be saved."""
+    for kind in layout.enums:
+        if (name := _respelt(kind, given)) != given and name in written:
+            yield loss(path, f"a name would be saved otherwise by {kind.__name__}: keep its type, or migrate")
 
 
 def _changed_members(
@@ -59,6 +71,8 @@ def _changed_members(
     for i, stored in enumerate(given):
         if (text := to_json(stored)) in kept:
             continue
+        if not issubclass(kind, Enum):
+            yield from _by_enums(layout, stored, written, (*path, i))
         try:
             member = _bare(kind).validate_json(text, by_alias=True, by_name=False)
             saved = _bare(kind).dump_python(member, mode="json", by_alias=True, warnings=False)
@@ -106,10 +120,14 @@ def _has_repeats(members: set[Any] | frozenset[Any], given: list[Any]) -> bool:
 
 
 def _respells(kind: Any, given: Any) -> bool:
+    return bool(_respelt(kind, given) != given)
+
+
+def _respelt(kind: Any, given: Any) -> Any:
     try:
-        return bool(_bare(kind).dump_python(_bare(kind).validate_json(to_json(given)), mode="json") != given)
+        return _bare(kind).dump_python(_bare(kind).validate_json(to_json(given)), mode="json")
     except (PydanticUserError, ValidationError):
-        return False  # so it is a validator that has read it
+        return given  # so it is a validator that has read it
 
 
 @cache

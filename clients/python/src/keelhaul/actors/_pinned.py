@@ -1,4 +1,4 @@
-"""Has Python load the code that its node started with, whatever a deploy has done to the files since.
+"""Has Python load the code and the data that its node started with, whatever a deploy has done to the files since.
 
 The node runs this file as ``sitecustomize`` in each worker, ahead of the program. So it imports nothing of ours, and
 little else. ``_build.py`` makes the pin, and checks that it has held.
@@ -6,9 +6,11 @@ little else. ``_build.py`` makes the pin, and checks that it has held.
 
 from __future__ import annotations
 
+import builtins
 import io
 import marshal
 import os
+import stat
 import sys
 from importlib.machinery import FileFinder, ModuleSpec, PathFinder, SourceFileLoader
 from importlib.util import module_from_spec, spec_from_file_location
@@ -18,6 +20,176 @@ from typing import IO, Any, NoReturn
 DESCRIPTOR = 7
 ARCHIVE = f"/dev/fd/{DESCRIPTOR}"
 NAME = "_keelhaul_pinned"  # in sys.modules, once it is in force
+
+
+Stamp = tuple[int, int, int]
+
+_MOST_DATA = 64 << 20
+_MACHINES_OWN = ("/proc/", "/sys/", "/run/", "/var/run/")  # such as tokens, which expire
+
+
+def _stamp(path: str) -> Stamp | None:
+    """Changes with a file's content. It is None for all but regular files."""
+    try:
+        status = os.stat(path)
+    except (OSError, ValueError):
+        return None
+    return (status.st_ino, status.st_size, status.st_ctime_ns) if stat.S_ISREG(status.st_mode) else None
+
+
+def _give_up(path: str) -> NoReturn:
+    """Raises nothing, since the program might catch that and go on."""
+    print(f"keelhaul: {path} has changed since the node started, and is not pinned", file=sys.stderr, flush=True)
+    os._exit(1)
+
+
+class _Entries(list[Any]):
+    """Stands for what ``os.scandir`` returns."""
+
+    def __enter__(self) -> _Entries:
+        return self
+
+    def __exit__(self, *_: Any) -> None:
+        pass
+
+    def __next__(self) -> Any:
+        if not self:
+            raise StopIteration
+        return self.pop(0)
+
+    def close(self) -> None:
+        pass
+
+
+class DataFiles:
+    """The files that a program reads as it loads, and the folders in which it looks for them.
+
+    The node's second worker records them. Later ones get a copy of each that has changed.
+    """
+
+    def __init__(self, saved: dict[str, Any] | None, script_folder: str) -> None:
+        self.recording = saved is None
+        self.roots = [os.getcwd(), script_folder]
+        """A deploy may have moved a link to either."""
+        saved = saved or {"roots": self.roots, "files": {}, "listings": {}}
+        then: list[str] = saved["roots"]
+        self._moved = [(new + os.sep, old + os.sep) for new, old in zip(self.roots, then) if new != old]
+        self.files: dict[str, tuple[Stamp, bytes | None]] = saved["files"]
+        """By their paths. Those that there was no room for have no content."""
+        self.listings: dict[str, list[str]] = saved["listings"]
+        """The names of folders end in a slash."""
+        self._room = _MOST_DATA
+        self._from_disk: dict[str, Stamp] = {}
+        self._loading = False
+
+    def enforce(self) -> None:
+        self._loading = True
+        self._open, self._listdir, self._scandir = io.open, os.listdir, os.scandir
+        get_data = SourceFileLoader.get_data
+
+        def get_pinned_data(loader: SourceFileLoader, path: str) -> bytes:  # for pkgutil
+            content = None if os.fspath(path).endswith((".py", ".pyc")) else self._replacement(path)
+            return get_data(loader, path) if content is None else content
+
+        setattr(SourceFileLoader, "get_data", get_pinned_data)
+        for module, name in (builtins, "open"), (io, "open"), (os, "listdir"), (os, "scandir"):
+            setattr(module, name, getattr(self, name))
+        os.supports_fd |= {self.listdir, self.scandir}
+
+    def end(self) -> None:
+        """Is for the end of the loading. What a provider reads later comes from the disk."""
+        if self._loading:
+            self._loading = False
+            for module, name in (builtins, "open"), (io, "open"), (os, "listdir"), (os, "scandir"):
+                if getattr(module, name) == getattr(self, name):
+                    setattr(module, name, getattr(self, "_" + name))
+        for path, stamp in self._from_disk.items():
+            if _stamp(path) != stamp:  # perhaps while it was being read
+                _give_up(path)
+
+    def have_changed(self) -> bool:
+        return bool(self.listings or self._moved) or any(_stamp(path) != kept[0] for path, kept in self.files.items())
+
+    def open(self, file: Any, mode: str = "r", *rest: Any, **named: Any) -> Any:
+        content = self._replacement(file) if set(mode) <= set("rbt") and "opener" not in named else None
+        if content is None:
+            return self._open(file, mode, *rest, **named)
+        import tempfile
+
+        with tempfile.TemporaryFile() as copy:
+            copy.write(content)
+            copy.seek(0)
+            named["opener"] = lambda *_: os.dup(copy.fileno())
+            return self._open(file, mode, *rest, **named)
+
+    def listdir(self, path: Any = ".") -> Any:
+        names = self._listing(path)
+        return self._listdir(path) if names is None else [name.removesuffix(os.sep) for name in names]
+
+    def scandir(self, path: Any = ".") -> Any:
+        names = self._listing(path)
+        if names is None:
+            return self._scandir(path)
+        entries = {entry.name: entry for entry in self._scandir(path)}
+        return _Entries(entries.get(name.removesuffix(os.sep)) or _Deleted(os.fspath(path), name) for name in names)
+
+    def _key(self, path: Any, known: dict[str, Any]) -> str:
+        """Is empty for what is never pinned."""
+        if not self._loading or not isinstance(path, (str, os.PathLike)) or isinstance(os.fspath(path), bytes):
+            return ""
+        whole: str = os.path.abspath(path)
+        for now, then in self._moved:
+            if whole not in known and (whole + os.sep).startswith(now):
+                return os.path.normpath(then + whole[len(now) :])
+        return "" if whole.startswith(_MACHINES_OWN) else whole
+
+    def _replacement(self, path: Any) -> bytes | None:
+        """Is None if the file on the disk will do."""
+        key = self._key(path, self.files)
+        stamp = _stamp(path) if key else None
+        if self.recording and stamp and key not in self.files:
+            content = None
+            if stamp[1] <= self._room:
+                with io.FileIO(path) as file:
+                    content, self._room = file.readall(), self._room - stamp[1]
+            self.files[key] = (stamp, content)
+        if self.recording or key not in self.files:
+            return None
+        pinned, content = self.files[key]
+        if stamp == pinned:
+            self._from_disk[os.path.abspath(path)] = pinned
+            return None
+        return _give_up(key) if content is None else content
+
+    def _listing(self, path: Any) -> list[str] | None:
+        key = self._key(path, self.listings)
+        if self.recording and key:
+            self.listings[key] = [entry.name + os.sep * entry.is_dir() for entry in self._scandir(path)]
+        return None if self.recording else self.listings.get(key)
+
+
+class _Deleted:
+    """Stands for the ``os.DirEntry`` of a file that a deploy has deleted."""
+
+    def __init__(self, folder: str, name: str) -> None:
+        self.name, self.path = name.removesuffix(os.sep), os.path.join(folder, name.removesuffix(os.sep))
+        if name.endswith(os.sep):  # so it was a folder
+            _give_up(self.path)
+
+    def __fspath__(self) -> str:
+        return self.path
+
+    def __getattr__(self, name: str) -> NoReturn:
+        _give_up(self.path)
+
+    def is_dir(self, **_: Any) -> bool:
+        return False
+
+    def is_symlink(self) -> bool:
+        return False
+
+    def is_file(self, **_: Any) -> bool:
+        return True
 
 
 class Pin:
@@ -41,6 +213,10 @@ class Pin:
         """What ``pkgutil`` found in each folder."""
         self.served: set[str] = set()
         """The paths whose pinned source has been loaded."""
+        self.unserved: set[str] = set()
+        """The paths of the sources that have been loaded from the disk."""
+        self.fields = fields
+        self.data = DataFiles(fields["data"], self.folder)
 
     def enforce(self) -> None:
         from_disk, open_on_disk = SourceFileLoader.get_code, io.open_code
@@ -48,6 +224,7 @@ class Pin:
         def get_code(loader: SourceFileLoader, name: str) -> CodeType | None:
             path = self._as_pinned(str(loader.path))
             if path not in self.sources:
+                self.unserved.add(path)
                 return from_disk(loader, name)
             as_on_disk = path == loader.path and self._unchanged(path)
             code = from_disk(loader, name) if as_on_disk else None  # for the sake of its cached bytecode
@@ -57,6 +234,7 @@ class Pin:
         def open_code(path: str) -> IO[bytes]:  # for runpy
             pinned = self._as_pinned(path)
             if pinned not in self.sources:
+                self.unserved.add(pinned)
                 return open_on_disk(path)
             self.served.add(pinned)
             return io.BytesIO(self.sources[pinned])
@@ -115,8 +293,8 @@ class Pin:
 
     def _unchanged(self, path: str) -> bool:
         try:
-            with open(path, "rb") as file:
-                return file.read() == self.sources[path]
+            with io.FileIO(path) as file:  # which is never the pin's
+                return file.readall() == self.sources[path]
         except OSError:
             return False
 
@@ -136,6 +314,7 @@ def _begin() -> None:
         sys.modules[NAME] = sys.modules[__name__]
         globals()["in_force"] = pin
         pin.enforce()
+        pin.data.enforce()
         if pin.paths.get("__main__") in pin.sources:
             sys.path_hooks.insert(0, pin.take_script)
     hidden = PathFinder.find_spec(__name__)
