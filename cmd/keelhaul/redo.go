@@ -22,7 +22,7 @@ import (
 
 const redoCaveats = `They come out of order, after all that their actors have applied since.
 An event that was sent again under another id would be applied twice: leave it out with --except.
-A dead letter needs none, unless a connector of 0.1.0 or earlier took it under a new id.
+A dead letter needs none, unless a connector of 0.1.0 or earlier took it under a new id, with a mended body or after the upgrade.
 Turns that have outlived the retention are gone, and are not counted here.`
 
 // redoAtOnce is how many actors have a redo under way.
@@ -66,6 +66,8 @@ With --json it lists every turn. It exits 1 if any failed, or was gone by then.`
 				} else if err := plan.confirm(cmd.Context(), term, yes); err != nil {
 					return err
 				}
+			}
+			if !dryRun {
 				err = plan.carryOut(cmd.Context(), conn)
 			}
 			return errors.Join(term.print(plan, plan.write), err)
@@ -73,7 +75,7 @@ With --json it lists every turn. It exits 1 if any failed, or was gone by then.`
 	}
 	flags.addTo(cmd, false)
 	cmd.Flags().StringVar(&except, "except", "", "a `file` of those to leave out, one a line: an id, or TYPE/KEY@POSITION")
-	cmd.Flags().StringVar(&anyway, "anyway", "", "a like `file` of those that may erase, end or bring back their actors")
+	cmd.Flags().StringVar(&anyway, "anyway", "", "a like `file` of those that may erase, end or bring back their actors, or look like repeats")
 	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "only show what it would do")
 	cmd.Flags().BoolVar(&yes, "yes", false, "do not ask")
 	return cmd
@@ -100,7 +102,8 @@ type refusedTurn struct {
 	State   string `json:"state"`
 	Reason  string `json:"reason,omitempty"` // of the refusal, or of the state
 
-	refusal string // its reason
+	refusal    string     // its reason
+	likenesses []likeness // if it is unlinked
 }
 
 func (t refusedTurn) place() string { return fmt.Sprintf("%s@%d", t.Actor, t.Position) }
@@ -128,6 +131,9 @@ func planRedo(ctx context.Context, conn *connection, search api.TurnSearch, exce
 			Redo: api.Redo{Actor: actor, Position: t.Position, Token: t.Token},
 			ID:   t.ID, From: t.From, Message: t.Message, Build: t.Build, State: toRedo, Reason: t.Reason, refusal: t.Reason,
 		}
+		if t.Unlinked {
+			item.likenesses = likenessesOf(t)
+		}
 		if t.NoRedo != "" {
 			item.State, item.Reason = cannotRedo, t.NoRedo
 		}
@@ -145,7 +151,10 @@ func planRedo(ctx context.Context, conn *connection, search api.TurnSearch, exce
 			t.State = redoneBefore
 		}
 	}
-	return plan, errors.Join(exceptErr, anywayErr)
+	if err := errors.Join(exceptErr, anywayErr); err != nil {
+		return nil, err
+	}
+	return plan, plan.holdRepeats(ctx, conn, search)
 }
 
 func readTurnNames(file string) (names []string, _ error) {

@@ -132,3 +132,41 @@ func TestRedoNeedsTheOperatorsWordWhileANodeMayMakeNoCheck(t *testing.T) {
 		t.Errorf("the node has had %d redos", redos.Load())
 	}
 }
+
+// An old connector has put the dead letter of a refused fee back, under an id that nothing links to the first.
+func TestRedoHoldsAnOldRefusalThatMayHaveComeBack(t *testing.T) {
+	for _, c := range []struct {
+		first, later, flags string
+		code                int
+	}{
+		{`"unlinked": true`, `"unlinked": true, "body": {"cents": 900, "fee": {"id": "f1-b"}}`, "", exitFailed},
+		{`"unlinked": true`, `"unlinked": true, "body": {"fee": {"id": "f1"}, "cents": 900}`, "", exitFailed},
+		{`"unlinked": true`, `"unlinked": true, "body": {"cents": 900, "fee": {"id": "f1-b"}}`, "--anyway", exitOK},
+		{`"unlinked": true`, `"unlinked": true, "body": {"cents": 901, "fee": {"id": "f1-b"}}`, "", exitOK},
+		{`"unlinked": true`, `"unlinked": false, "body": {"cents": 900, "fee": {"id": "f1-b"}}`, "", exitOK},
+		{`"unlinked": false`, `"unlinked": true, "body": {"cents": 900, "fee": {"id": "f1-b"}}`, "", exitOK},
+	} {
+		var redos atomic.Int32
+		node := http.NewServeMux()
+		node.Handle("GET /v1/cluster", saying(200, `{"node": "n1", "in_majority": true, "version": 14}`))
+		node.HandleFunc("GET /v1/turns", func(w http.ResponseWriter, r *http.Request) {
+			turns := `{"type": "t", "key": "a", "position": 1, "id": "fees/f1", "body": {"cents": 900, "fee": {"id": "f1"}}, ` + c.first + "}"
+			if r.FormValue("outcome") == "" {
+				turns += `, {"type": "t", "key": "a", "position": 2, "id": "fees/f1-b", ` + c.later + "}"
+			}
+			saying(200, `{"turns": [`+turns+"]}").ServeHTTP(w, r)
+		})
+		node.HandleFunc("POST /v1/redo", func(w http.ResponseWriter, _ *http.Request) {
+			redos.Add(1)
+			_, _ = io.WriteString(w, "{}")
+		})
+		if c.flags != "" {
+			c.flags += " " + keysFile(t, "t/a@1")
+		}
+		says := map[int]string{exitOK: "1 +redone", exitFailed: "1 redo failed"}[c.code]
+		expect(t, "redo t --since 1h --yes --url "+scripted(t, node.ServeHTTP)+" "+c.flags, c.code, says)
+		if (redos.Load() == 1) != (c.code == exitOK) {
+			t.Errorf("%+v has had %d redos", c, redos.Load())
+		}
+	}
+}

@@ -20,7 +20,7 @@ var callDoubts = map[pb.Doubt]struct{ kind, reason string }{
 		"whose beginning an earlier release did not note"},
 	pb.Doubt_OLD_NAME: {api.OldName, "an earlier release left a call of this name in doubt, and did not note whether " +
 		"the actor was erased since, so the service may know this key for another request"},
-	pb.Doubt_SUM_OF_BEATS: {api.SumOfBeats, "its turn stood for several beats of a timer, and lost turns may have called " +
+	pb.Doubt_SUM_OF_BEATS: {api.SumOfBeats, "it comes of a turn that stood for several beats of a timer, and lost turns may have called " +
 		"for some of those, under this key or under others"},
 	pb.Doubt_KEY_MAY_DIFFER: {api.KeyMayDiffer, "it has no name, and mail or a timer made it while calls were held, " +
 		"or for work from before their release and ahead of `keelhaul calls settle`, " +

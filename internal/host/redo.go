@@ -35,7 +35,7 @@ func SearchTurns(ctx context.Context, h *Host, q api.TurnSearch, from journal.Cu
 		page, next, err = s.SearchTurns(ctx, q.Type, from, chooses)
 		for _, f := range page {
 			shown := api.FoundTurn{Type: f.Actor.Type, Key: f.Actor.Key, Turn: showTurn(f.Position, f.Record)}
-			if f.Outcome == pb.Outcome_REFUSED {
+			if shown.Unlinked = journal.Unlinked(f.Record); f.Outcome == pb.Outcome_REFUSED {
 				shown.NoRedo = journal.WhyNoRedo(f.Record)
 			}
 			turns, size = append(turns, shown), size+f.SizeVT()

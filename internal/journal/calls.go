@@ -147,7 +147,7 @@ func (c *turnCalls) add(timer *app.Timer, row *pb.Timer) error {
 		MostAttempts: call.Retry.Attempts, FirstWaitMs: call.Retry.FirstWait.Milliseconds(), LongestWaitMs: call.Retry.LongestWait.Milliseconds(),
 	}
 	row.Call.Unbegun = s.Hold().Services.Since(call.Service) != 0 && s.mayWrite(api.RetriesVersion)
-	row.Call.ForSum = row.Call.MadeHeld && c.sumsBeats(call.Service) && s.mayWrite(api.RetriesVersion)
+	row.Call.ForSum = row.Call.MadeHeld && (row.Scope.GetOfSum() || c.sumsBeats(call.Service)) && s.mayWrite(api.RetriesVersion)
 	if !call.Cancel && !call.Independent {
 		var err error
 		if row.Call.Doubtful, err = c.d.actor.doubtsCallsTo(call.Service); err != nil {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"sort"
+	"strings"
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
@@ -49,6 +50,11 @@ func WhyNoRedo(r *pb.Record) string {
 		return "it is mail from before cluster version 13, of which only the JSON was kept"
 	}
 	return ""
+}
+
+// Unlinked is [api.FoundTurn.Unlinked]. Every refusal of a client's message says from cluster version 14 on whether it had a condition.
+func Unlinked(r *pb.Record) bool {
+	return r.Id != "" && r.IfState == nil && r.Retries == "" && r.RedoOf == 0 && !strings.HasPrefix(r.Id, api.RetryPrefix)
 }
 
 // RedoID is the id of a turn's redo. It depends on the message's source and not on the position, so

@@ -1,7 +1,11 @@
 package journal
 
 import (
+	"google.golang.org/protobuf/proto"
+
+	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/app"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 )
 
@@ -48,13 +52,16 @@ type outgoing struct {
 	self string
 	// afterReleaseMs comes with the root, and is handed on with it.
 	afterReleaseMs int64
+	// sums says that the turn stands for several beats, which lost turns may have grouped otherwise.
+	sums bool
 }
 
 func (d *Draft) outgoingOf(t *Turn) outgoing {
 	if t.Record.Id != "" && t.Record.RedoOf == 0 { // a redo is no news, whenever it comes
-		return outgoing{t, d.actor.address, d.actor.s.markOfNews()}
+		return outgoing{t, d.actor.address, d.actor.s.markOfNews(), false}
 	}
-	return outgoing{t, d.actor.address, t.MailScope.GetAfterReleaseMs()}
+	sums := t.Summed && d.actor.s.Hold().covers(t.MailScope) && d.actor.s.mayWrite(api.RetriesVersion)
+	return outgoing{t, d.actor.address, t.MailScope.GetAfterReleaseMs(), sums}
 }
 
 // stays is the scope of a timer, a sequel, or mail to the actor itself. It has only a root if the turn has no scope.
@@ -62,7 +69,10 @@ func (o outgoing) stays() *pb.Scope {
 	if o.turn.Root == nil {
 		return o.turn.Scope // that of a timer which is skipped, and repeats
 	}
-	return &pb.Scope{Id: o.turn.Scope.GetId(), Root: o.turn.Root, AfterReleaseMs: o.afterReleaseMs, Redone: o.turn.MailScope.GetRedone()}
+	from := o.turn.MailScope
+	return &pb.Scope{
+		Id: o.turn.Scope.GetId(), Root: o.turn.Root, AfterReleaseMs: o.afterReleaseMs, Redone: from.GetRedone(), OfSum: from.GetOfSum(),
+	}
 }
 
 // opens reports whether the turn is surely the first of its scope.
@@ -84,7 +94,7 @@ func (o outgoing) mail() []*pb.Scope {
 			continue
 		}
 		id := app.Cause(scopes[i].Id).Then(0, "scope", m.To.Type, m.Message).Then(0, m.To.Key)
-		scopes[i] = &pb.Scope{Id: id, Root: scopes[i].Root, AfterReleaseMs: o.afterReleaseMs}
+		scopes[i] = &pb.Scope{Id: id, Root: scopes[i].Root, AfterReleaseMs: o.afterReleaseMs, OfSum: scopes[i].OfSum}
 		if late := o.turn.MailScope.GetRedone(); late != nil { // without the verdict, which is on this actor
 			scopes[i].Redone = &pb.Redone{RefusedMs: late.RefusedMs, RedoneMs: late.RedoneMs}
 		}
@@ -93,7 +103,29 @@ func (o outgoing) mail() []*pb.Scope {
 		}
 		opened[string(id)] = true
 	}
+	if o.sums {
+		markSums(o.turn, scopes)
+	}
 	return scopes
+}
+
+// markSums is for a turn of several beats. If it sends an actor fewer messages of a name than that, one may be for several.
+// After a loss, the calls that come of it are then in the same doubt as the turn's own.
+func markSums(t *Turn, scopes []*pb.Scope) {
+	type kind struct {
+		to      ident.Actor
+		message string
+	}
+	counts, beats := map[kind]int{}, int(BeatOf(t.Fired, t.Record.TimeMs).Count)
+	for _, m := range t.Output.Sends {
+		counts[kind{m.To, m.Message}]++
+	}
+	for i, m := range t.Output.Sends {
+		if scopes[i] != nil && counts[kind{m.To, m.Message}] < beats {
+			scopes[i] = proto.CloneOf(scopes[i])
+			scopes[i].OfSum = true
+		}
+	}
 }
 
 // A receiver that was recovered may find a gap in a sender's numbers. The turns that it has lost may have made calls,

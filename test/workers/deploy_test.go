@@ -255,6 +255,8 @@ func TestWhatAProgramReadsAsItLoadsIsOfItsRelease(t *testing.T) {
 	}
 	plugins := variant(programs[0], "Python, plugins", "import rates", `import pathlib, runpy, types
 rates = types.SimpleNamespace(CENTS=sum(runpy.run_path(str(p))["CENTS"] for p in pathlib.Path("extras").glob("*r*.py")))`, "extras/rates.py", "CENTS = PRICE")
+	early := inPython("Python, runpy ahead of the library", `runpy.run_path("extras/rates.py")["CENTS"]`)
+	early.files[1], early.texts[1] = plugins.files[1], plugins.texts[1]
 	withVariable := inNode("Node.js, with the variable set", `readFileSync("extras/rates.txt")`)
 	withVariable.command = "NODE_OPTIONS= " + withVariable.command
 	for _, p := range []program{
@@ -263,7 +265,7 @@ rates = types.SimpleNamespace(CENTS=sum(runpy.run_path(str(p))["CENTS"] for p in
 		inPython("Python, glob", `sum(int(open(name).read()) for name in glob.glob("extras/*.txt"))`),
 		inPython("Python, listdir", `sum(int(open("extras/" + name).read()) for name in os.listdir("extras") if "txt" in name)`),
 		inPython("Python, loader", `int(__loader__.get_data("extras/rates.txt"))`),
-		plugins,
+		plugins, early,
 		inNode("Node.js, at once", `readFileSync(new URL("extras/rates.txt", import.meta.url))`),
 		inNode("Node.js, promise", `await readFile("extras/rates.txt", "utf8")`),
 		inNode("Node.js, stream", `await text(fs.createReadStream("extras/rates.txt"))`),
@@ -293,16 +295,25 @@ rates = types.SimpleNamespace(CENTS=sum(runpy.run_path(str(p))["CENTS"] for p in
 }
 
 func TestASourceThatOnlyTheNextReleaseHasRunsInNoWorker(t *testing.T) {
-	t.Parallel()
-	p := programs[0]
-	p.texts[0] = strings.Replace(pythonApp, "import rates", `import os, rates, runpy
-if os.path.exists("override.py"): rates.CENTS = runpy.run_path("override.py")["CENTS"]`, 1)
-	dir, env := p.install(t)
-	p.write(t, dir, [3]string{})
-	m := startNode(t, fmt.Sprintf("cd '%s' && %s", dir, p.command), env)
-	must.Do(t, os.WriteFile(filepath.Join(dir, "override.py"), []byte("CENTS = 10"), 0o600))
-	m.replaceWorkers()
-	m.await("/readyz", "", "", "code has changed")
+	byPath, installed, inNode := programs[0], programs[0], programs[3]
+	byPath.texts[0] = `import os, runpy
+if os.path.exists("added.py"): runpy.run_path("added.py")` + pythonApp
+	installed.texts[0] = `import contextlib, sys
+sys.path.append("site-packages")
+with contextlib.suppress(ImportError): import added` + pythonApp
+	inNode.texts[0] = `try { require("added"); } catch {}` + inNode.texts[0]
+	for added, p := range map[string]program{"added.py": byPath, "site-packages/added.py": installed, "node_modules/added.js": inNode} {
+		t.Run(added, func(t *testing.T) {
+			t.Parallel()
+			dir, env := p.install(t)
+			p.write(t, dir, [3]string{})
+			m := startNode(t, fmt.Sprintf("cd '%s' && %s", dir, p.command), env)
+			must.Do(t, os.MkdirAll(filepath.Join(dir, "site-packages"), 0o700))
+			must.Do(t, os.WriteFile(filepath.Join(dir, added), nil, 0o600))
+			m.replaceWorkers()
+			m.await("/readyz", "", "", "code has changed")
+		})
+	}
 }
 
 func TestThePinFindsWhatAnImportNames(t *testing.T) {
@@ -310,12 +321,18 @@ func TestThePinFindsWhatAnImportNames(t *testing.T) {
 	nested.files[2], nested.texts[0] = "extras/eu/late.py", strings.Replace(pythonApp, "from extras", "from extras.eu", 1)
 	folder.files[1], folder.texts[1] = "node_modules/tariff/rates/index.js", `exports.cents = PRICE + require("../rates.json").cents - 100;`
 	folder.texts[0] = strings.Replace(folder.texts[0], "./rates.json", "tariff", 1)
-	for _, p := range []program{nested, folder} {
+	packaged := programs[3]
+	packaged.name, packaged.command = "installed as a package", "node node_modules/shop/app.cjs"
+	for i, file := range packaged.files {
+		packaged.files[i] = "node_modules/shop/" + file
+	}
+	for _, p := range []program{nested, folder, packaged} {
 		t.Run(p.name, func(t *testing.T) {
 			t.Parallel()
 			dir, env := p.install(t)
-			must.Do(t, os.MkdirAll(filepath.Join(dir, "extras/eu"), 0o700))
-			must.Do(t, os.MkdirAll(filepath.Join(dir, "node_modules/tariff/rates"), 0o700))
+			for _, folder := range []string{"extras/eu", "node_modules/tariff/rates", "node_modules/shop/extras"} {
+				must.Do(t, os.MkdirAll(filepath.Join(dir, folder), 0o700))
+			}
 			must.Do(t, os.WriteFile(filepath.Join(dir, "node_modules/tariff/index.js"), []byte(`module.exports = require("./rates/");`), 0o600))
 			must.Do(t, os.WriteFile(filepath.Join(dir, "node_modules/tariff/rates.json"), []byte(`{"cents": 100}`), 0o600))
 			p.write(t, dir, [3]string{})

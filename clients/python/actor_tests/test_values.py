@@ -118,6 +118,15 @@ class Lenient(enum.Enum):
         return cls.OTHER
 
 
+class Tier(enum.Enum):
+    OTHER = "other"
+    TOP = "top"
+
+    @classmethod
+    def _missing_(cls, value: object) -> "Tier":
+        return cls.OTHER
+
+
 class Flag(BaseModel, frozen=True):
     kind: Lenient
 
@@ -182,7 +191,7 @@ class Loads(TestCase):
             (ByValue[Lenient], '{"item":"new"}', "otherwise by Lenient"),
             (ByValue[list[Lenient | None]], '{"item":[null,"new"]}', "otherwise by Lenient"),
             (ByValue[set[Lenient]], '{"item":["new"]}', "otherwise by Lenient"),
-            (ByValue[dict[Lenient, int]], '{"item":{"new":7}}', "otherwise by Lenient"),
+            (Annotated[list[Lenient], AfterValidator(lambda all: all[:1])], '["new","newer"]', "otherwise by Lenient"),
             (dict[Lenient, Decimal], '{"other":"007"}', "otherwise by Decimal"),
             (pydantic.create_model("Half", n=(Decimal, ".50")), '{"n":".25"}', "otherwise by Decimal"),
             (Tagged, '{"cents":"5"}', "otherwise by int"),
@@ -203,6 +212,7 @@ class Loads(TestCase):
             (set[Annotated[Decimal, cents]], '["1.5"]', '["1.50"]'),
             (set[Annotated[str, AfterValidator(str.lower)]], '["A"]', '["a"]'),
             (set[datetime], '["2030-01-02T03:04:05.12+00:00"]', '["2030-01-02T03:04:05.120000Z"]'),
+            (Annotated[Tier, pydantic.BeforeValidator(lambda name: name.replace("gold", "top"))], '"gold"', '"top"'),
             (Renaming, '{"owed":3,"tag":"v1"}', '{"cents":3,"tag":"v1"}'),
             (datetime, '"2030-01-02T03:04:05.12+00:00"', '"2030-01-02T03:04:05.120000Z"'),
             (list[float], "[1e+21,5.0]", "[1e21,5.0]"),

@@ -76,6 +76,9 @@ type FoundTurn struct {
 	Turn
 	// NoRedo says why a refused turn cannot be redone. It is empty if it can.
 	NoRedo string `json:"no_redo,omitempty"`
+	// Unlinked marks a client's message that no receipt may link to its event's other ids: a refusal from before
+	// cluster version 14, or an applied one that names no event that it retries.
+	Unlinked bool `json:"unlinked,omitempty"`
 }
 
 // FoundTurns is a page of GET /v1/turns. It may be empty without being the last. Each actor's turns come in order.

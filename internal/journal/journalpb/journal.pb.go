@@ -3103,6 +3103,8 @@ type Scope struct {
 	// The date of the release of calls after which the root's message came, if the books were not settled then. From cluster version 13.
 	AfterReleaseMs int64   `protobuf:"varint,410,opt,name=after_release_ms,json=afterReleaseMs,proto3" json:"after_release_ms,omitempty"`
 	Redone         *Redone `protobuf:"bytes,715,opt,name=redone,proto3" json:"redone,omitempty"` // from cluster version 14
+	// The work comes of mail that may stand for several beats, which lost turns may have grouped otherwise. Likewise.
+	OfSum bool `protobuf:"varint,716,opt,name=of_sum,json=ofSum,proto3" json:"of_sum,omitempty"`
 	// Unused since cluster version 11, as are Hop and HopsSeen.
 	EarlierAlike  uint64 `protobuf:"varint,3,opt,name=earlier_alike,json=earlierAlike,proto3" json:"earlier_alike,omitempty"`
 	Trail         []*Hop `protobuf:"bytes,4,rep,name=trail,proto3" json:"trail,omitempty"`
@@ -3174,6 +3176,13 @@ func (x *Scope) GetRedone() *Redone {
 		return x.Redone
 	}
 	return nil
+}
+
+func (x *Scope) GetOfSum() bool {
+	if x != nil {
+		return x.OfSum
+	}
+	return false
 }
 
 func (x *Scope) GetEarlierAlike() uint64 {
@@ -5226,13 +5235,14 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x05doubt\x18j \x01(\x0e2\x17.keelhaul.journal.DoubtR\x05doubt\x12\x16\n" +
 	"\x06summed\x18k \x01(\bR\x06summed\x12\x18\n" +
 	"\aemptied\x18l \x01(\x06R\aemptied\x12\x14\n" +
-	"\x05timed\x18m \x01(\bR\x05timed\"\x8f\x02\n" +
+	"\x05timed\x18m \x01(\bR\x05timed\"\xa7\x02\n" +
 	"\x05Scope\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
 	"\aearlier\x18\x02 \x01(\x04R\aearlier\x12\x12\n" +
 	"\x04root\x18i \x01(\fR\x04root\x12)\n" +
 	"\x10after_release_ms\x18\x9a\x03 \x01(\x03R\x0eafterReleaseMs\x121\n" +
-	"\x06redone\x18\xcb\x05 \x01(\v2\x18.keelhaul.journal.RedoneR\x06redone\x12#\n" +
+	"\x06redone\x18\xcb\x05 \x01(\v2\x18.keelhaul.journal.RedoneR\x06redone\x12\x16\n" +
+	"\x06of_sum\x18\xcc\x05 \x01(\bR\x05ofSum\x12#\n" +
 	"\rearlier_alike\x18\x03 \x01(\x04R\fearlierAlike\x12+\n" +
 	"\x05trail\x18\x04 \x03(\v2\x15.keelhaul.journal.HopR\x05trail\x12\x18\n" +
 	"\aoutline\x18\x05 \x01(\x06R\aoutline\"u\n" +

@@ -2664,6 +2664,18 @@ func (m *Scope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OfSum {
+		i--
+		if m.OfSum {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2c
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Redone != nil {
 		size, err := m.Redone.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -5311,6 +5323,9 @@ func (m *Scope) SizeVT() (n int) {
 	if m.Redone != nil {
 		l = m.Redone.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.OfSum {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12925,6 +12940,26 @@ func (m *Scope) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 716:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OfSum", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OfSum = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

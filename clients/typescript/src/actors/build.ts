@@ -24,6 +24,7 @@ interface Pin {
   digests: Record<string, string>;
   /** The files that each of the program's own names, by those names. */
   resolved: Record<string, Record<string, string>>;
+  madeMs: number;
   data?: Data;
 }
 
@@ -35,22 +36,25 @@ export interface Build {
 
 export function identify(): Build {
   const { size, ctimeMs } = fstatSync(PIN_FILE);
-  const build = size ? { code: checkPin(size, ctimeMs) } : writePin();
+  const build = size ? { code: checkPin(size, ctimeMs) } : writePin(ctimeMs);
   closeSync(PIN_FILE);
   return build;
 }
 
-function writePin(): Build {
+function writePin(madeMs: number): Build {
   const main = process.argv[1] && resolve(process.argv[1], process.argv[1]);
+  // The program may itself be installed as a package.
+  const home = main?.match(/^.*\/node_modules\/(@[^/]+\/)?[^/]+(?=\/)/)?.[0];
+  const isOwn = (file: string) => !installed(home && file.startsWith(`${home}/`) ? file.slice(home.length) : file);
   const command = process.argv.map((word) => basename(word)).join();
-  const pin: Pin = { preload: PRELOAD, command, main, late: [], sources: {}, digests: {}, resolved: {} };
+  const pin: Pin = { preload: PRELOAD, command, main, late: [], sources: {}, digests: {}, resolved: {}, madeMs };
   const files = loadedFiles();
   for (const file of files) {
     const content = readFileSync(file);
     pin.digests[file] = digestOf(content);
     if (file.endsWith(".node")) continue;
     pin.sources[file] = content.toString();
-    if (installed(file)) continue;
+    if (!isOwn(file)) continue;
     pin.resolved[file] = importedBy(file, pin.sources[file]);
     for (const other of Object.values(pin.resolved[file])) {
       if (!files.has(other)) pin.late.push(other);
@@ -74,7 +78,8 @@ function checkPin(size: number, launchedMs: number): Literal {
   const missing = Object.keys(pin.digests).filter((file) => !files.has(file));
   // A library that imports in the background may be further than it was in the first worker, or less far.
   if (!extra.length || !missing.length) {
-    for (const file of extra.filter(installed)) files.delete(file);
+    const wasThere = (file: string) => installed(file) && isFile(file) && statSync(file).ctimeMs <= pin.madeMs;
+    for (const file of extra.filter(wasThere)) files.delete(file);
     for (const file of missing.filter(installed)) files.add(file);
   }
   const asPinned = (file: string) => served?.has(file) || missing.includes(file);

@@ -106,6 +106,7 @@ def _write_pin(own: set[str]) -> dict[str, Any]:
         "generated": generated,
         "listings": _listings({os.path.dirname(modules[name].path) for name in generated}),
         "library": contents[_pinned.__name__],
+        "made": os.fstat(_pinned.DESCRIPTOR).st_ctime,
         "data": None,
         "unserved": set(),
         "sources": {m.path: contents[name] for name, m in modules.items() if type(m.loader) is SourceFileLoader},
@@ -156,7 +157,7 @@ def _check_pin() -> int:
             modules[name] = _Module(path, None)
     for name, module in modules.items():
         # A library's threads may be further with their imports than they were in the first worker.
-        if module.path not in pin.served and (name in digests or not module.installed):
+        if module.path not in pin.served and (name in digests or not module.installed or _is_newer(module, pin)):
             digests[name] = _digest_as_loaded(module)
     unserved = _run_from_disk(pin, {os.path.abspath(module.path) for module in modules.values()})
     if not pin.data.recording:
@@ -169,6 +170,12 @@ def _check_pin() -> int:
     pin.fields.clear()
     pin.data.files.clear()
     return _code_of(digests)
+
+
+def _is_newer(module: _Module, pin: Pin) -> bool:
+    """Says whether a file has been installed since the node started."""
+    made: float = pin.fields["made"]
+    return os.path.isfile(module.path) and made < os.stat(module.path).st_ctime
 
 
 def _run_from_disk(pin: Pin, modules: set[str]) -> set[str]:

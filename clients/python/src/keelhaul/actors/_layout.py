@@ -18,7 +18,10 @@ class Layout:
         self._names: dict[type, dict[str, str]] = {}
         self.enums: set[type] = set()
         """With ``use_enum_values`` a value does not show that one of them has read it."""
+        self.rewrites = False
+        """Whether a validator may change what is stored before a type reads it."""
         for part, _ in schemas_in(core_schema):
+            self.rewrites |= part["type"] in ("function-before", "function-wrap")
             if part["type"] == "enum":
                 self.enums.add(part["cls"])
             if part["type"] in ("model", "dataclass") and not part.get("root_model"):

@@ -8,7 +8,7 @@ from __future__ import annotations
 
 import json
 import re
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from datetime import datetime, time
 from decimal import Decimal
 from enum import Enum
@@ -42,14 +42,16 @@ def changes(layout: Layout, value: Any, given: Any, written: Any, path: Path = (
         if isinstance(value, dict) and isinstance(given, dict) and isinstance(first := next(iter(value), None), Enum):
             if any(not has(written, (key,)) and _respells(type(first), key) for key in given):
                 yield loss(path, f"a key would be saved otherwise by {type(first).__name__}: keep its type, or migrate")
-        elif isinstance(value, dict) and isinstance(given, dict) and isinstance(written, dict):
-            for key in given.keys() - written.keys():
-                yield from _by_enums(layout, key, list(written), path)
+        elif isinstance(value, (list, tuple)) and isinstance(given, list) and isinstance(written, list):
+            if len(value) != len(given):  # by a validator, which may have dropped what a type has made alike
+                yield from _changed_members(layout, value, given, written, path)
         for _, part, key in layout.parts(value, given):
             if key is None:
                 yield from changes(layout, part, given, written, path)
             elif has(written, (key,)):
                 yield from changes(layout, part, given[key], written[key], (*path, key))
+    elif isinstance(value, Enum) and layout.rewrites and _respelt(type(value), given) != written:
+        return  # so a validator has renamed it, and the enum never saw that name
     elif not isinstance(value, (datetime, time)) and _respells(type(value), given):  # a time is its instant and offset
         yield loss(path, f"it would be saved otherwise by {type(value).__name__}: keep its type, or migrate")
     elif not isinstance(value, Enum):
@@ -64,7 +66,7 @@ def _by_enums(layout: Layout, given: Any, written: list[Any], path: Path) -> Ite
 
 
 def _changed_members(
-    layout: Layout, members: set[Any] | frozenset[Any], given: list[Any], written: list[Any], path: Path
+    layout: Layout, members: Iterable[Any], given: list[Any], written: list[Any], path: Path
 ) -> Iterator[ValidationError]:
     """A member has no place in its set, so each that would not be saved as it was is read again, by itself."""
     kind, kept = _kind_of(members), set(map(to_json, written))
@@ -81,7 +83,7 @@ def _changed_members(
         yield from changes(layout, member, stored, saved, (*path, i))
 
 
-def _kind_of(members: set[Any] | frozenset[Any]) -> Any:
+def _kind_of(members: Iterable[Any]) -> Any:
     return type(next((member for member in members if member is not None), None))
 
 

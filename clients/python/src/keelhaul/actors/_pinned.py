@@ -88,7 +88,7 @@ class DataFiles:
         get_data = SourceFileLoader.get_data
 
         def get_pinned_data(loader: SourceFileLoader, path: str) -> bytes:  # for pkgutil
-            content = None if os.fspath(path).endswith((".py", ".pyc")) else self._replacement(path)
+            content = None if os.fspath(path).endswith((".py", ".pyc")) else self.replacement(path)
             return get_data(loader, path) if content is None else content
 
         setattr(SourceFileLoader, "get_data", get_pinned_data)
@@ -111,7 +111,7 @@ class DataFiles:
         return bool(self.listings or self._moved) or any(_stamp(path) != kept[0] for path, kept in self.files.items())
 
     def open(self, file: Any, mode: str = "r", *rest: Any, **named: Any) -> Any:
-        content = self._replacement(file) if set(mode) <= set("rbt") and "opener" not in named else None
+        content = self.replacement(file) if set(mode) <= set("rbt") and "opener" not in named else None
         if content is None:
             return self._open(file, mode, *rest, **named)
         import tempfile
@@ -143,7 +143,7 @@ class DataFiles:
                 return os.path.normpath(then + whole[len(now) :])
         return "" if whole.startswith(_MACHINES_OWN) else whole
 
-    def _replacement(self, path: Any) -> bytes | None:
+    def replacement(self, path: Any) -> bytes | None:
         """Is None if the file on the disk will do."""
         key = self._key(path, self.files)
         stamp = _stamp(path) if key else None
@@ -235,7 +235,8 @@ class Pin:
             pinned = self._as_pinned(path)
             if pinned not in self.sources:
                 self.unserved.add(pinned)
-                return open_on_disk(path)
+                content = self.data.replacement(path)
+                return open_on_disk(path) if content is None else io.BytesIO(content)
             self.served.add(pinned)
             return io.BytesIO(self.sources[pinned])
 

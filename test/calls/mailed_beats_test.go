@@ -1,5 +1,3 @@
-//go:build openbugs
-
 package calls_test
 
 import (
@@ -31,8 +29,8 @@ func (leaseBeat) Apply(t *actor.Turn[lease]) error {
 }
 
 // A restore loses two beats, each of which has been paid. A third falls in the outage, and one mail stands for all.
-// Its call has the key of a single beat, so the bank takes nothing more.
-func TestBugMailForASumOfBeatsIsHeldAfterARestore(t *testing.T) {
+// Its call has the key of a single beat, so the bank would take nothing more.
+func TestMailForASumOfBeatsIsHeldAfterARestore(t *testing.T) {
 	inShop(t, func(s *shop) {
 		leases := actor.Define("lease", actor.On[signLease]("sign"), actor.On[leaseBeat]("beat"))
 		registry, err := actor.Registry(append(slices.Clip(types), leases)...)
