@@ -22,7 +22,7 @@ export interface DataFiles {
   end(): Data;
 }
 
-/** A function of the pin and of modules. It has `fs` read a copy of each file that has changed, and gives the DataFiles. */
+/** A function of the pin and of modules. It has `fs` read a copy of each file that has changed. */
 const PIN_DATA = `(pin, fs, Module, path, { fileURLToPath }) => {
   const { readFileSync, readdirSync, statSync } = fs;
   const cwd = process.cwd(), recording = !pin.data, data = pin.data ?? { cwd, files: {}, listings: {} };
@@ -69,7 +69,7 @@ const PIN_DATA = `(pin, fs, Module, path, { fileURLToPath }) => {
     return recording ? undefined : data.listings[key];
   };
 
-  // It is left alone by the machine's own files, such as tokens, which expire.
+  // It leaves the machine's own files alone, such as tokens, which expire.
   const pinned = (given, find, options) => {
     if (!loading || busy || !(typeof given === "string" || given?.protocol === "file:")) return;
     const file = path.resolve(typeof given === "string" ? given : fileURLToPath(given));
@@ -83,7 +83,8 @@ const PIN_DATA = `(pin, fs, Module, path, { fileURLToPath }) => {
     }
   };
   const onlyReads = (flag) => flag === undefined || flag === "r" || flag === 0 || typeof flag === "function";
-  for (const [owner, names] of [[fs, ["readFileSync", "readFile", "openSync", "open"]], [fs.promises, ["readFile", "open"]]]) {
+  const readers = [[fs, ["readFileSync", "readFile", "openSync", "open"]], [fs.promises, ["readFile", "open"]]];
+  for (const [owner, names] of readers) {
     for (const name of names) {
       const real = owner[name], flagOf = (options) => (name.startsWith("open") ? options : options?.flag);
       owner[name] = (file, ...rest) => real((onlyReads(flagOf(rest[0])) && pinned(file, locate)) || file, ...rest);
@@ -92,9 +93,11 @@ const PIN_DATA = `(pin, fs, Module, path, { fileURLToPath }) => {
   const asListed = (folder, options, found) => {
     const names = pinned(folder, locateFolder, options);
     if (!names) return found;
-    if (!options?.withFileTypes) return options?.encoding === "buffer" ? names.map((name) => Buffer.from(name)) : [...names];
+    const asAsked = (name) => (options?.encoding === "buffer" ? Buffer.from(name) : name);
+    if (!options?.withFileTypes) return names.map(asAsked);
     const start = typeof folder === "string" ? folder : fileURLToPath(folder);
-    const nameOf = (entry) => path.relative(start, path.join(entry.parentPath ?? entry.path ?? start, String(entry.name)));
+    const folderOf = (entry) => entry.parentPath ?? entry.path ?? start;
+    const nameOf = (entry) => path.relative(start, path.join(folderOf(entry), String(entry.name)));
     const entries = new Map(found.map((entry) => [nameOf(entry), entry]));
     return names.map((name) => entries.get(name) ?? giveUp(path.join(start, name)));
   };
@@ -184,7 +187,8 @@ export const PRELOAD = `(pin, fs, Module, path, url) => {
     sources.has(file) ? (module.exports = JSON.parse(sources.get(file).trim())) : loadJson(module, file);
   Module.prototype._compile = function (text, file, ...rest) {
     // A compiler's hook has read the disk, so the worker's check must do that too.
-    const compiled = sources.has(file) && text && text.trim() !== sources.get(file).trim() && text.trim() !== onDisk(file).trim();
+    const differs = (other) => text.trim() !== other.trim();
+    const compiled = sources.has(file) && text && differs(sources.get(file)) && differs(onDisk(file));
     if (compiled) sources.delete(file);
     return _compile.call(this, sources.get(file) ?? text, file, ...rest);
   };
