@@ -47,6 +47,9 @@ a crash, or with an empty or outdated data folder, use the same command line.`,
 				}
 			}
 			process.Tune(n.Memory, n.Log)
+			if !goworker.IsChild() { // a worker is ended for the size of its heap
+				go process.KeepHeapSteady(n.Memory)
+			}
 			n.resting, n.settings = process.ReturnMemory, program.SettledText(cmd.Flags())
 			return n.Run(ctx)
 		},

@@ -1,0 +1,6 @@
+//go:build !linux
+
+package process
+
+// touch leaves the pages to their first use.
+func touch([]byte) {}
