@@ -35,7 +35,7 @@ def machine() -> dict[str, float]:
 
 def process(pid: int) -> dict[str, float]:
     stat = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
-    return {"node_user": int(stat[11]) / 100, "node_system": int(stat[12]) / 100}
+    return {"node_user": int(stat[11]) / 100, "node_system": int(stat[12]) / 100, "node_faults": int(stat[7])}
 
 
 def speed() -> float:
