@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -165,5 +166,29 @@ func TestStopWhileAReplicaIsBehindStallsNothing(t *testing.T) {
 			r.t.Errorf("a send waited %v, and %d nodes have stopped", longest, len(stopped))
 		}
 		r.Must(<-stopped)
+	})
+}
+
+func TestANodeThatIsCutOffKeepsItsMemoryForItsReturn(t *testing.T) {
+	memcluster.Run(t, []actor.Definition{freight.Shipments, freight.Accounts}, func(t *testing.T, c *memcluster.Cluster) {
+		c.Found(3, `"shards": 1`)
+		r := trio{Cluster: c, t: t, host: c.Nodes[0], second: c.Nodes[1], absentee: c.Nodes[2]}
+		var rests atomic.Int64
+		r.Must(r.absentee.Stop())
+		r.absentee.Config.Resting = func() { rests.Add(1) }
+		r.absentee.Start()
+		for range 300 {
+			r.pay()
+			time.Sleep(50 * time.Millisecond)
+		}
+		rests.Store(0)
+		r.cut()
+		if time.Sleep(time.Minute); rests.Load() > 0 {
+			t.Fatal("it rested while it was cut off")
+		}
+		r.Net.Heal()
+		if time.Sleep(time.Minute); rests.Load() == 0 {
+			t.Fatal("it did not rest once it was back")
+		}
 	})
 }

@@ -25,7 +25,7 @@ const (
 // rest runs until ctx ends.
 func (l *life) rest(ctx context.Context) {
 	for ctx.Err() == nil {
-		if !l.quietSpell(ctx) {
+		if !l.quietSpell(ctx) || l.lostMajority() {
 			continue
 		}
 		restore := l.disk.ShrinkCache()
@@ -44,6 +44,9 @@ func (l *life) rest(ctx context.Context) {
 		restore()
 	}
 }
+
+// lostMajority is a reason not to rest, since the node will have more to do than ever when it is back.
+func (l *life) lostMajority() bool { return l.members.LeaseSpell() > 0 && !l.members.InMajority() }
 
 // quietSpell returns true at the end of one, and false as soon as there is too much work.
 func (l *life) quietSpell(ctx context.Context) bool {

@@ -20,6 +20,8 @@ const (
 	steadyFrom = 1 << 30
 	// pieceSize is how much the heap grows by at a time. Smaller gaps stay free for the node's work while it grows.
 	pieceSize = 16 << 20
+	// touchPause is how many times longer than a piece took to touch the next one waits, so that a busy node hardly notices.
+	touchPause = 2
 	// longestCycle is how long Go lets pass without a collection.
 	longestCycle = 2 * time.Minute
 )
@@ -57,12 +59,9 @@ func readHeap() heapState {
 
 // nextSize is the heap's size after the cycle from last to now. Zero leaves it to Go.
 func nextSize(size int64, last, now heapState) int64 {
-	if now.forced != last.forced {
-		return 0 // the node rests, and is giving memory back
-	}
 	// The heap gets no more than Go would have come to use.
-	rate := float64(now.allocated-last.allocated) / max(now.at.Sub(last.at), time.Millisecond).Seconds()
-	want := now.live + min(now.live*garbagePercent/100, int64(rate*longestCycle.Seconds()))
+	cycles := float64(longestCycle) / float64(max(now.at.Sub(last.at), time.Millisecond))
+	want := now.live + min(now.live*garbagePercent/100, int64(cycles*float64(now.allocated-last.allocated)))
 	// Go gives pages back from 95% of its limit on.
 	most := now.limit/10*9 - now.overhead
 	switch {
@@ -114,14 +113,16 @@ type steadyHeap struct {
 
 // touchUntil touches pieces and lets go of them, and returns after the next collection.
 func (h *steadyHeap) touchUntil(collected <-chan struct{}) {
-	for len(h.untouched) > 0 {
+	for pause := time.Duration(0); len(h.untouched) > 0; {
 		select {
 		case <-collected:
 			return
-		default:
-			touch(h.untouched[0])
-			h.untouched[0], h.untouched = nil, h.untouched[1:]
+		case <-time.After(pause):
 		}
+		began := time.Now()
+		touch(h.untouched[0])
+		h.untouched[0], h.untouched = nil, h.untouched[1:]
+		pause = touchPause * time.Since(began)
 	}
 	<-collected
 }
@@ -129,7 +130,10 @@ func (h *steadyHeap) touchUntil(collected <-chan struct{}) {
 // resize follows each collection.
 func (h *steadyHeap) resize(now heapState) {
 	was, held := h.size, int64(len(h.untouched))*pieceSize
-	if held == 0 {
+	switch {
+	case now.forced != h.last.forced: // the node rests, and is giving memory back
+		h.size, h.untouched = 0, nil
+	case held == 0: // or what is live would count them
 		h.size = nextSize(was, h.last, now)
 	}
 	debug.SetGCPercent(percentFor(h.size, held, now))
