@@ -109,6 +109,7 @@ type steadyHeap struct {
 	size      int64 // or 0, which leaves it to Go
 	last      heapState
 	untouched [][]byte // new pages, which are kept from all other allocations
+	growing   bool     // some were in this cycle, so what it finds live is no measure
 }
 
 // touchUntil touches pieces and lets go of them, and returns after the next collection.
@@ -129,18 +130,18 @@ func (h *steadyHeap) touchUntil(collected <-chan struct{}) {
 
 // resize follows each collection.
 func (h *steadyHeap) resize(now heapState) {
-	was, held := h.size, int64(len(h.untouched))*pieceSize
+	was := h.size
 	switch {
 	case now.forced != h.last.forced: // the node rests, and is giving memory back
 		h.size, h.untouched = 0, nil
-	case held == 0: // or what is live would count them
+	case !h.growing:
 		h.size = nextSize(was, h.last, now)
 	}
-	debug.SetGCPercent(percentFor(h.size, held, now))
+	debug.SetGCPercent(percentFor(h.size, int64(len(h.untouched))*pieceSize, now))
 	if h.size > was {
 		h.untouched = takeNewPages(h.size, now)
 	}
-	h.last = readHeap()
+	h.last, h.growing = readHeap(), len(h.untouched) > 0
 }
 
 // takeNewPages allocates until the heap has room for size, and returns the pieces that added to it. Go fills the

@@ -50,7 +50,13 @@ func TestAHeapGrowsByPagesThatAreTouchedAndCounted(t *testing.T) {
 		t.Error("a part of the heap still asks for huge pages")
 	}
 
+	size, next := h.size, h.last
+	next.live, next.allocated = size, next.allocated+size
 	h.untouched = nil
+	if h.resize(next); h.size != size {
+		t.Errorf("it took its own pieces for live, and grew from %d MiB to %d", size/mib, h.size/mib)
+	}
+
 	ReturnMemory()
 	h.resize(readHeap())
 	if h.size != 0 || len(h.untouched) > 0 {
