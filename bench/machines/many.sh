@@ -2,12 +2,13 @@
 # usage: bench/machines/many.sh machine INDEX floor|serve
 #        bench/machines/many.sh load INDEX begin
 #        bench/machines/many.sh load INDEX hold NAME START SECONDS [FLAG...]
-#        bench/machines/many.sh machine|observer INDEX pause|storm|split AT
+#        bench/machines/many.sh machine|observer INDEX pause|storm|split AT [NODE]
 #
 # One machine's part in the first target: 300 nodes, five to a machine, at 80,000 events a second.
 # The settings are those of run.sh, but MACHINES has the addresses. The zones are three, or with ZONES=cut the two
 # sides of the split. At AT, in Unix seconds, the machines cause a drill's fault, and the observer judges it:
-# start the observer half a minute before. The split needs root and nft.
+# start the observer half a minute before. A NODE that hosts nothing makes no storm, so try several.
+# The split needs root and nft.
 set -euo pipefail
 role=$1 index=$2 step=$3
 : "${MACHINES:?}" "${LOADS:?}" "${BIN:?}" "${KEYS:?}" "${STORE:?}" "${RESULTS:?}"
@@ -18,8 +19,8 @@ export KEELHAUL_CA=$KEYS/ca.crt KEELHAUL_TOKEN_FILE=$KEYS/admin.token
 seeds=https://${machines[0]}:7700,https://${machines[1]}:7700,https://${machines[2]}:7700
 mkdir -p "$STORE" "$RESULTS"
 
-declare -A lasts=([pause]=3 [storm]=40 [split]=25)
-declare -A victim=([pause]=$((3 * EACH + 1)) [storm]=$((4 * EACH + 1)))
+declare -A lasts=([pause]=3 [storm]=90 [split]=25)
+declare -A victim=([pause]=${5:-$((3 * EACH + 1))} [storm]=${5:-$((4 * EACH + 1))})
 
 # side scatters 13 machines in 30 over the three zones.
 side() { (($1 * 7 % count >= count * 17 / 30)) && echo small || echo large; }
