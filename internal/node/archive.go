@@ -70,6 +70,15 @@ const (
 		"promoted; see `keelhaul doctor`"
 )
 
+// awaitedOfArchive says why a node of a cluster that is open may not host yet.
+func awaitedOfArchive(t *placement.Table) string {
+	if t.Archive.NeedsLease() {
+		return unsealedReason
+	}
+	return "it hosts nothing until its cluster has read the archive, which shows that the disks are no old copy; " +
+		"see `keelhaul doctor`"
+}
+
 // closedReason says why a cluster that is in order takes no requests, if it does not.
 func closedReason(t *placement.Table, successor string) string {
 	switch {

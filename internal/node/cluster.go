@@ -16,7 +16,7 @@ func (l *life) answering() *api.Error {
 	} else if why := closedReason(l.directory.Table(), l.archive.Successor()); why != "" {
 		return l.unavailable(why)
 	} else if !l.archive.MayHost() { // or else it would say that the shards' replicas are lost
-		return l.unavailable(unsealedReason)
+		return l.unavailable(awaitedOfArchive(l.directory.Table()))
 	}
 	return nil
 }

@@ -48,7 +48,7 @@ type condition struct {
 
 // Fit reports whether this node may lead shards. With Willing and Preference it
 // makes the life a [replication.Advisor].
-func (l *life) Fit() bool { return l.sound() && l.gate.Open() && l.hasWorkers() && l.archive.MayHost() }
+func (l *life) Fit() bool { return l.sound() && l.gate.Open() && l.hasWorkers() && l.archive.MayLead() }
 
 func (l *life) hasWorkers() bool { return l.cfg.Trouble == nil || l.cfg.Trouble() == nil }
 

@@ -125,6 +125,8 @@ func TestALogThatHasGoneBackIsNotJoinedToTheArchives(t *testing.T) {
 	tell(t, nil, func(s *story) {
 		s.start()
 		s.charge(2 * time.Second)
+		// Without this word, they would not serve before they have read the archive.
+		s.want(http.StatusOK, "", http.MethodPost, settingsPath, "", `{"disks_never_restored": true}`)
 		s.cut()
 		var copies []func()
 		for _, n := range s.Nodes {

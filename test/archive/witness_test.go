@@ -82,6 +82,9 @@ func TestOldDisksStopAtTheirArchive(t *testing.T) {
 				if how == "with a standby" {
 					s.standby(1, 0, nil)
 				}
+				if how == "forked" { // without this word they would wait for the archive
+					s.want(http.StatusOK, "", http.MethodPost, settingsPath, "", `{"disks_never_restored": true}`)
+				}
 				s.charge(3 * time.Second)
 				time.Sleep(5 * time.Second)
 				copies, kept := s.copyDisks(), s.sent
@@ -123,6 +126,65 @@ func TestOldDisksStopAtTheirArchive(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRebootedDisksWaitForTheirArchive(t *testing.T) {
+	for _, how := range []string{"old", "old, and started twice", "current", "current, and the archive is stopped"} {
+		t.Run(how, func(t *testing.T) {
+			tell(t, nil, func(s *story) {
+				s.start()
+				s.charge(3 * time.Second)
+				time.Sleep(5 * time.Second)
+				old := strings.HasPrefix(how, "old")
+				copies := s.copyDisks()
+				s.charge(time.Second)
+				s.cut()
+				if s.killPrimary(); !old {
+					copies = s.copyDisks()
+				}
+				s.bucket.Set(membucket.Weather{Silent: true})
+				s.putBack(copies)
+				if how == "old, and started twice" {
+					s.killPrimary()
+					s.startPrimary()
+				}
+				s.wantNoHost(time.Minute)
+				s.wantClosed("has read the archive")
+				s.wantFinding("archive_unread", "archive stop")
+				if how == "current, and the archive is stopped" {
+					s.want(http.StatusOK, "", http.MethodPost, "/v1/archive/stop", "", "{}")
+				} else if s.bucket.Set(membucket.Weather{}); old {
+					s.wantNoHost(30 * time.Second)
+					s.wantClosed("its archive has turns")
+				} else {
+					time.Sleep(20 * time.Second)
+				}
+				if fences := s.fences(); old && fences > 0 {
+					s.t.Errorf("old disks have committed %v fences", fences)
+				} else if !old {
+					s.wantReady()
+					s.wantFees(s.sent)
+				}
+			})
+		})
+	}
+}
+
+func TestMachinesRebootInTurnWithoutTheirArchive(t *testing.T) {
+	tell(t, nil, func(s *story) {
+		s.start()
+		s.cut()
+		s.bucket.Set(membucket.Weather{Silent: true})
+		for _, n := range s.primaries() {
+			n.PowerOff()
+			n.Start()
+			time.Sleep(10 * time.Second)
+			s.charge(time.Second)
+		}
+		s.killPrimary()
+		s.startPrimary()
+		s.charge(time.Second)
+	})
 }
 
 // startCopy starts copies of the disks on a network of their own, which reaches a bucket.

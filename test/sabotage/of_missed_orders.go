@@ -20,6 +20,12 @@ var _ = guard([]safeguard{
 		test: "TestNoPromotionUndoesAnErasureUnasked", unseen: noStandby,
 	},
 	{
+		name: "forgotten: a second start is no proof against the archive",
+		file: "internal/archive/shipping/clearance.go", pkg: "test/archive",
+		find: "&& t.Archive.Uncompared == 0 {", put: "&& (BROKEN || t.Archive.Uncompared == 0) {",
+		test: "TestRebootedDisksWaitForTheirArchive", unseen: notArchived,
+	},
+	{
 		name: "forgotten: only a cut shows that disks are not old",
 		file: "internal/archive/shipping/witness.go", pkg: "test/archive",
 		find: "&& seen.cut", put: "&& (BROKEN || seen.cut)",

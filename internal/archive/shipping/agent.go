@@ -73,15 +73,16 @@ type Config struct {
 
 // Agent is one node's part in the archive. It does nothing while there is none.
 type Agent struct {
-	cfg     Config
-	place   *place
-	keeper  keeper
-	shipper *shipper
-	news    *newsboard
-	writer  writer
-	lease   *lease
-	renewer *renewer
-	sentry  *sentry
+	cfg       Config
+	place     *place
+	keeper    keeper
+	shipper   *shipper
+	news      *newsboard
+	writer    writer
+	clearance clearance
+	lease     *lease
+	renewer   *renewer
+	sentry    *sentry
 
 	ctx     context.Context
 	stop    context.CancelFunc
@@ -91,7 +92,7 @@ type Agent struct {
 
 // New registers with the transport, and for metrics.
 func New(c Config) *Agent {
-	a := &Agent{cfg: c}
+	a := &Agent{cfg: c, clearance: clearance{disk: c.Disk}}
 	a.ctx, a.stop = context.WithCancel(context.Background())
 	a.place = &place{Config: c, ctx: a.ctx, call: a.call}
 	a.news = &newsboard{log: c.Env.Log, settings: a.settings}
@@ -101,10 +102,11 @@ func New(c Config) *Agent {
 	}
 	a.lease = &lease{Config: c}
 	a.renewer = &renewer{
-		Config: c, lease: a.lease, place: a.place, writer: &a.writer, call: a.call, news: make(chan struct{}, 1),
+		Config: c, lease: a.lease, place: a.place, writer: &a.writer, clearance: &a.clearance,
+		call: a.call, news: make(chan struct{}, 1),
 	}
 	a.renewer.warning.Interval = time.Minute
-	a.sentry = &sentry{Config: c, place: a.place, lease: a.lease}
+	a.sentry = &sentry{Config: c, place: a.place, lease: a.lease, clearance: &a.clearance}
 	c.Transport.HandleCall(transport.KindArchive, a.handle)
 	a.registerMetrics()
 	return a
@@ -138,8 +140,11 @@ func (a *Agent) Watch(ctx context.Context) {
 	all.Wait()
 }
 
-// MayHost is false while a successor may be at work, and on disks that the archive has shown to be old.
+// MayHost is false while a successor may be at work, and on disks that the archive has shown to be old, or may yet.
 func (a *Agent) MayHost() bool { return a.sentry.mayHost(a.cfg.Table()) }
+
+// MayLead is true also while the node only waits for its logs to be compared with the archive.
+func (a *Agent) MayLead() bool { return a.sentry.mayLead(a.cfg.Table()) }
 
 // AwaitLeave waits until the node may host. It reports false at the end of ctx.
 func (a *Agent) AwaitLeave(ctx context.Context) bool {
@@ -163,6 +168,7 @@ func (a *Agent) Report() *api.ArchiveReport {
 	t := a.cfg.Table()
 	router, _ := a.place.of(r.Archiving)
 	r.LinkTrouble = router.current().why
+	r.AwaitsComparison = !t.Archive.NeedsLease() && !a.clearance.holds(t)
 	if r.OldCopy = t.Diverged(); needsLease(t) {
 		a.renewer.report(r)
 	}
@@ -174,7 +180,7 @@ func (a *Agent) Lead(l *replication.Lead) {
 	if l.Descriptor().Shard == ident.Directory {
 		r := &recorder{
 			Config: a.cfg, lead: l, place: a.place, lease: a.lease, writer: &a.writer,
-			news: a.news, call: a.call, askPeers: a.renewer.borrow,
+			news: a.news, call: a.call, askPeers: a.renewer.borrow, clearance: &a.clearance,
 		}
 		r.run(l.Context())
 		return
@@ -318,6 +324,7 @@ func (a *Agent) serve(from ident.Node, ask request) (answer, error) {
 	}
 	if ask.AsksLeave {
 		leave := a.leave(settings)
+		leave.Cleared = a.clearance.holds(a.cfg.Table())
 		if history := a.cfg.Table().History; a.cfg.InMajority() && a.writer.ranOn(history, a.cfg.LeaseSpell()) {
 			leave.RanOn = history
 		}

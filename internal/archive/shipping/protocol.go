@@ -16,7 +16,7 @@ type request struct {
 	Followed bool `json:",omitempty"`
 
 	News *news `json:",omitempty"`
-	// AsksLeave comes from any node, and asks for the answer's MayHost, LeaseAge, RanOn and Stopped.
+	// AsksLeave comes from any node, and asks for the answer's MayHost, LeaseAge, RanOn, Cleared and Stopped.
 	AsksLeave bool `json:",omitempty"`
 	// Store comes from a node whose own link fails, and Log from a leader that lacks some entries.
 	Store *storeRequest `json:",omitempty"`
@@ -55,6 +55,8 @@ type answer struct {
 	MayHost  bool           `json:",omitempty"`
 	// RanOn is the history, if any, of which the node can say [writer.ranOn].
 	RanOn ident.History `json:",omitempty"`
+	// Cleared says that the node has its [clearance].
+	Cleared bool `json:",omitempty"`
 	// Stopped says that the node has a successor in its table, and leads no shard.
 	Stopped bool `json:",omitempty"`
 }

@@ -40,12 +40,13 @@ const (
 // It keeps nothing that the next cannot read from the newest record.
 type recorder struct {
 	Config
-	lead   *replication.Lead
-	place  *place
-	lease  *lease
-	writer *writer
-	news   *newsboard
-	call   func(context.Context, ident.Node, request) (answer, error)
+	lead      *replication.Lead
+	place     *place
+	lease     *lease
+	writer    *writer
+	clearance *clearance
+	news      *newsboard
+	call      func(context.Context, ident.Node, request) (answer, error)
 	// askPeers is [renewer.borrow].
 	askPeers func(context.Context, *placement.Table)
 
@@ -70,6 +71,9 @@ func (r *recorder) run(ctx context.Context) {
 		settings := t.Archive
 		next := (<-chan time.Time)(nil)
 		if settings.On() && !stopped(t) {
+			if r.noteClearance(ctx, t); r.Table().Archive != settings {
+				continue
+			}
 			trouble := r.round(ctx, settings)
 			if ctx.Err() == nil {
 				r.news.noteTrouble(trouble)
@@ -165,6 +169,9 @@ func (r *recorder) probe(ctx context.Context, table *placement.Table) error {
 	ask := request{History: table.History, Mark: r.mark, PatienceMs: (leastPatience + r.Transport.Slack()).Milliseconds()}
 	d := r.draft(table, r.poll(ctx, r.toAll(ask), leastPatience+r.Transport.Slack()), 0)
 	r.ship(ctx, ask, d, d.probe())
+	if gap(d.standings) == ident.Slices && d.Trouble == "" && d.evidence() == nil {
+		r.clearance.grant()
+	}
 	return d.evidence()
 }
 
@@ -290,6 +297,7 @@ func (r *recorder) record(ctx context.Context, a *archive.Archive, table *placem
 		return err
 	}
 	r.lease.renew(began, 0)
+	r.clearance.grant() // a shard that is down must not hold the others back, and is compared as it returns
 	r.last, r.lastAt, r.origin = &d.Record, time.Now(), origin
 	spell := r.LeaseSpell()
 	r.writer.Store(&writing{table.History, spell, settings.Followed, d.MadeCut() || r.writer.ranOn(table.History, spell)})

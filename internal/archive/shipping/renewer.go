@@ -29,10 +29,11 @@ const (
 // nor on the directory or the archive's schedule.
 type renewer struct {
 	Config
-	lease  *lease
-	place  *place
-	writer *writer
-	call   func(context.Context, ident.Node, request) (answer, error)
+	lease     *lease
+	place     *place
+	writer    *writer
+	clearance *clearance
+	call      func(context.Context, ident.Node, request) (answer, error)
 
 	recorder atomic.Uint64 // the node that has last announced a record
 	news     chan struct{}
@@ -58,7 +59,7 @@ func (r *renewer) keepBorrowing(ctx context.Context) {
 		}
 		switch {
 		case !archives:
-		case needsLease(t) && !r.lease.holds(t.Archive):
+		case needsLease(t) && !r.lease.holds(t.Archive), !r.clearance.holds(t):
 			again = time.After(lookAgainSoon)
 		case !r.writer.ranOn(t.History, r.LeaseSpell()):
 			again = time.After(peerTimeout)
@@ -75,10 +76,10 @@ func (r *renewer) keepBorrowing(ctx context.Context) {
 	}
 }
 
-// lacks reports whether a peer may have a younger lease, or know that the cluster has run on since its last cut.
+// lacks reports whether a peer may have a younger lease or a [clearance], or know that the cluster has run on since its last cut.
 // No record tells a node of that if it restarts while the archive is away.
 func (r *renewer) lacks(t *placement.Table) bool {
-	return r.lease.age(t.Archive) >= borrowEvery || !r.writer.ranOn(t.History, r.LeaseSpell())
+	return r.lease.age(t.Archive) >= borrowEvery || !r.writer.ranOn(t.History, r.LeaseSpell()) || !r.clearance.holds(t)
 }
 
 // borrow returns once the node lacks nothing, or its peers have answered.
@@ -103,6 +104,9 @@ func (r *renewer) borrow(ctx context.Context, t *placement.Table) {
 			}
 			if err == nil && a.RanOn == t.History && a.RanOn != 0 && r.LeaseSpell() == asked.spell {
 				r.writer.Store(&writing{t.History, asked.spell, t.Archive.Followed, true})
+			}
+			if err == nil && a.Cleared {
+				r.clearance.grant()
 			}
 			answered <- struct{}{}
 		}()

@@ -30,8 +30,9 @@ const (
 //   - A node that finds a seal puts that in the table, so that it holds for all nodes, and without the archive.
 type sentry struct {
 	Config
-	place *place
-	lease *lease
+	place     *place
+	lease     *lease
+	clearance *clearance
 
 	// Only run uses these.
 	archive *archive.Archive
@@ -60,6 +61,11 @@ func stopped(t *placement.Table) bool { return t.Archive.Successor != "" || t.Di
 func needsLease(t *placement.Table) bool { return t.Archive.NeedsLease() && !stopped(t) }
 
 func (s *sentry) mayHost(t *placement.Table) bool {
+	return s.mayLead(t) && (t == nil || t.Archive.NeedsLease() || s.clearance.holds(t))
+}
+
+// mayLead needs no [clearance], since only a shard's leader can compare its log with the archive.
+func (s *sentry) mayLead(t *placement.Table) bool {
 	switch {
 	case t == nil:
 		return true

@@ -75,6 +75,10 @@ type Archiving struct {
 	// MayBeFollowed is a history that a recovery has founded from a table which may have missed that agreement.
 	// It is zero again once the cluster has made a record of its own.
 	MayBeFollowed ident.History `json:"may_be_followed,omitempty,string"`
+	// Uncompared is a history whose machines have all rebooted, and whose logs have yet to be compared with the archive.
+	// Compared is only in the recorder's report that this is over.
+	Uncompared ident.History `json:"-"`
+	Compared   bool          `json:"-"`
 	// Successor is the standby that has sealed the archive. The cluster then hosts nothing.
 	Successor string `json:"successor,omitempty"`
 	// Diverged is a history whose disks lack what the archive has. The cluster hosts nothing while that is its own.
@@ -117,6 +121,8 @@ type ArchiveReport struct {
 	LinkTrouble string `json:"link_trouble,omitempty"`
 	// OldCopy says that the cluster has stopped, since the archive has turns that its disks lack.
 	OldCopy bool `json:"old_copy,omitempty"`
+	// AwaitsComparison says that the node hosts nothing until its cluster has compared its logs with the archive.
+	AwaitsComparison bool `json:"awaits_comparison,omitempty"`
 	// Lease is set if the cluster has a standby, or may have.
 	Lease *ArchiveLease `json:"lease,omitempty"`
 }

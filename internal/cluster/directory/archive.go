@@ -12,6 +12,7 @@ import (
 
 // SetArchiving starts the archive, changes its settings or, if they are zero, stops it. Settings that are
 // Followed or Diverged only report that, and any successor. Others that MayBeFollowed report that this is over.
+// Yet others that are Uncompared report that, or its end.
 // The caller has seen that the cluster's version allows it. Its errors are [*api.Error].
 func (d *Directory) SetArchiving(ctx context.Context, a api.Archiving) error {
 	request := &pb.Request_Archive{Archive: cmp.Or(encodeArchiving(a), new(pb.Archiving))}
@@ -33,12 +34,18 @@ func setArchiving(t *placement.Table, asked *pb.Archiving) (rows placement.Rows,
 		if next = old; old.StartedMs == found.StartedMs && old.MayBeFollowed == found.MayBeFollowed {
 			next.MayBeFollowed = 0
 		}
+	case found.Uncompared != 0:
+		if next = old; old.On() && old.StartedMs == found.StartedMs && found.Uncompared == t.History {
+			if next.Uncompared = found.Uncompared; found.Compared {
+				next.Uncompared = 0
+			}
+		}
 	case old.On() && next.On():
 		if err := old.MayBecome(next.Place); err != nil {
 			return rows, err
 		}
 		next.StartedMs, next.Followed, next.Successor = old.StartedMs, old.Followed, old.Successor
-		next.Diverged, next.MayBeFollowed = old.Diverged, old.MayBeFollowed
+		next.Diverged, next.MayBeFollowed, next.Uncompared = old.Diverged, old.MayBeFollowed, old.Uncompared
 	}
 	if next != old {
 		rows.Settings = new(t.Settings)
@@ -54,7 +61,7 @@ func encodeArchiving(a api.Archiving) *pb.Archiving {
 	return &pb.Archiving{
 		Place: a.Place, Mark: a.Mark, StartedMs: a.StartedMs, Followed: a.Followed, Successor: a.Successor,
 		KeepMs: a.KeepMs, BaseEveryMs: a.BaseEveryMs, CutEveryMs: a.CutEveryMs, Diverged: uint64(a.Diverged),
-		MayBeFollowed: uint64(a.MayBeFollowed),
+		MayBeFollowed: uint64(a.MayBeFollowed), Uncompared: uint64(a.Uncompared), Compared: a.Compared,
 	}
 }
 
@@ -65,6 +72,7 @@ func decodeArchiving(a *pb.Archiving) api.Archiving {
 	return api.Archiving{
 		Place: a.Place, Mark: a.Mark, StartedMs: a.StartedMs, Followed: a.Followed, Successor: a.Successor,
 		Diverged: ident.History(a.Diverged), MayBeFollowed: ident.History(a.MayBeFollowed),
+		Uncompared: ident.History(a.Uncompared), Compared: a.Compared,
 		ArchiveSchedule: api.ArchiveSchedule{KeepMs: a.KeepMs, BaseEveryMs: a.BaseEveryMs, CutEveryMs: a.CutEveryMs},
 	}
 }

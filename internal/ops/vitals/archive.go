@@ -30,7 +30,7 @@ func archiveFindings(reports map[string]*api.Report) (found []api.Finding) {
 		if r.Lease != nil && (all.Lease == nil || r.Lease.LeftMs > all.Lease.LeftMs) {
 			all.Lease = r.Lease
 		}
-		all.OldCopy = all.OldCopy || r.OldCopy
+		all.OldCopy, all.AwaitsComparison = all.OldCopy || r.OldCopy, all.AwaitsComparison && r.AwaitsComparison
 		all.Trouble, all.OldestAgeMs = cmp.Or(all.Trouble, r.Trouble), max(all.OldestAgeMs, r.OldestAgeMs)
 	}
 	if all == nil {
@@ -48,6 +48,13 @@ func archiveFindings(reports map[string]*api.Report) (found []api.Finding) {
 				"`keelhaul recover --old-folders --drop-archived-turns`. If this is a copy for a test, unplug the "+
 				"services, and run `keelhaul archive stop --revive`.")
 		return found
+	}
+	if all.AwaitsComparison {
+		add("archive_unread", api.Critical,
+			"All machines have rebooted, so the cluster hosts nothing until it has read "+all.Place+", which shows "+
+				"whether its disks are an old copy.",
+			"Mend the way to the archive. To go on without it, see that no data folder was put back from a copy, and "+
+				"run `keelhaul archive stop`.")
 	}
 	if all.Lease != nil && all.Lease.RunsDown {
 		found = append(found, leaseFinding(*all))

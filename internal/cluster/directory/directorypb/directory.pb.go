@@ -498,6 +498,8 @@ type Archiving struct {
 	Followed      bool                   `protobuf:"varint,8,opt,name=followed,proto3" json:"followed,omitempty"`
 	Diverged      uint64                 `protobuf:"fixed64,9,opt,name=diverged,proto3" json:"diverged,omitempty"`
 	MayBeFollowed uint64                 `protobuf:"fixed64,10,opt,name=may_be_followed,json=mayBeFollowed,proto3" json:"may_be_followed,omitempty"` // from cluster version 14
+	Uncompared    uint64                 `protobuf:"fixed64,11,opt,name=uncompared,proto3" json:"uncompared,omitempty"`                              // likewise
+	Compared      bool                   `protobuf:"varint,12,opt,name=compared,proto3" json:"compared,omitempty"`                                   // only in a request
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -600,6 +602,20 @@ func (x *Archiving) GetMayBeFollowed() uint64 {
 		return x.MayBeFollowed
 	}
 	return 0
+}
+
+func (x *Archiving) GetUncompared() uint64 {
+	if x != nil {
+		return x.Uncompared
+	}
+	return 0
+}
+
+func (x *Archiving) GetCompared() bool {
+	if x != nil {
+		return x.Compared
+	}
+	return false
 }
 
 type Schemas struct {
@@ -3152,7 +3168,7 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\bdelay_ms\x18\x04 \x01(\x03R\adelayMs\x12\x14\n" +
 	"\x05edges\x18\x05 \x03(\rR\x05edges\x12(\n" +
 	"\x10promoted_from_ms\x18\x06 \x01(\x03R\x0epromotedFromMs\x12*\n" +
-	"\x11promoted_until_ms\x18\a \x01(\x03R\x0fpromotedUntilMs\"\xb1\x02\n" +
+	"\x11promoted_until_ms\x18\a \x01(\x03R\x0fpromotedUntilMs\"\xed\x02\n" +
 	"\tArchiving\x12\x14\n" +
 	"\x05place\x18\x01 \x01(\tR\x05place\x12\x12\n" +
 	"\x04mark\x18\x02 \x01(\tR\x04mark\x12\x17\n" +
@@ -3166,7 +3182,11 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\bfollowed\x18\b \x01(\bR\bfollowed\x12\x1a\n" +
 	"\bdiverged\x18\t \x01(\x06R\bdiverged\x12&\n" +
 	"\x0fmay_be_followed\x18\n" +
-	" \x01(\x06R\rmayBeFollowed\"7\n" +
+	" \x01(\x06R\rmayBeFollowed\x12\x1e\n" +
+	"\n" +
+	"uncompared\x18\v \x01(\x06R\n" +
+	"uncompared\x12\x1a\n" +
+	"\bcompared\x18\f \x01(\bR\bcompared\"7\n" +
 	"\aSchemas\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x04R\x05stamp\x12\x16\n" +
 	"\x06record\x18\x02 \x01(\fR\x06record\"\xf8\x01\n" +

@@ -527,6 +527,22 @@ func (m *Archiving) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Compared {
+		i--
+		if m.Compared {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.Uncompared != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Uncompared))
+		i--
+		dAtA[i] = 0x59
+	}
 	if m.MayBeFollowed != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MayBeFollowed))
@@ -3247,6 +3263,12 @@ func (m *Archiving) SizeVT() (n int) {
 	if m.MayBeFollowed != 0 {
 		n += 9
 	}
+	if m.Uncompared != 0 {
+		n += 9
+	}
+	if m.Compared {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5786,6 +5808,36 @@ func (m *Archiving) UnmarshalVT(dAtA []byte) error {
 			}
 			m.MayBeFollowed = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 11:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Uncompared", wireType)
+			}
+			m.Uncompared = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Uncompared = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Compared", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Compared = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
