@@ -399,6 +399,8 @@ func (s *sender) done(b *batch, f feedback, now time.Time) {
 		s.requests--
 		s.hung = 2*f.failed > len(b.calls)
 	}
+	// A prompt refusal is a verdict. One that has sat out its time may be a stall's doing, and its wait tells whether it is.
+	f.refused = f.refused && now.Sub(b.left) < s.trip+2*window.Target
 	s.slow = nil
 	switch trip := max(now.Sub(b.left)-f.waited, 1); {
 	case !f.worked:

@@ -132,7 +132,9 @@ func (q *Queue) Wait(ctx context.Context, t Task) (waited time.Duration, refusal
 		q.noteWait(t.Class, time.Since(began), time.Now())
 		refusal = q.outOfTime()
 	}
-	return time.Since(began), refusal
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return queued.backlog(time.Since(began), q.scheduler.ran), refusal
 }
 
 // Charge takes from the round the cost of work that has turned out larger than its task said.
@@ -244,8 +246,9 @@ func (q *Queue) release(r round) (started int, again, closed bool) {
 			break
 		}
 		closed, q.releasing = q.closed, true
+		ran := s.ran
 		q.mu.Unlock()
-		started += q.start(tasks, refused, closed)
+		started += q.start(tasks, refused, ran, closed)
 		q.mu.Lock()
 		q.releasing, tasks, refused = false, tasks[:0], nil
 	}
@@ -256,7 +259,7 @@ func (q *Queue) release(r round) (started int, again, closed bool) {
 	return started, s.needsRound() || q.closed, q.closed && s.waiting == [classes]int{}
 }
 
-func (q *Queue) start(tasks, refused []*Task, closed bool) (started int) {
+func (q *Queue) start(tasks, refused []*Task, ran time.Duration, closed bool) (started int) {
 	now := time.Now()
 	end := func(t *Task, refusal *api.Error) {
 		waited := now.Sub(t.queued)
@@ -266,7 +269,7 @@ func (q *Queue) start(tasks, refused []*Task, closed bool) (started int) {
 			refusal = q.outOfTime()
 		}
 		q.Refused(refusal)
-		t.Start(waited, refusal)
+		t.Start(t.backlog(waited, ran), refusal)
 	}
 	for _, t := range tasks {
 		switch {

@@ -68,6 +68,41 @@ func TestAFloodIsRefusedInTimeReportedAndForgotten(t *testing.T) {
 	})
 }
 
+// Senders would otherwise narrow their windows without end, at a node that pauses again and again.
+func TestSendersHearOfAPauseOnlyIfTheQueueStands(t *testing.T) {
+	const pause = 200 * time.Millisecond
+	for name, c := range map[string]struct {
+		standing, want time.Duration
+	}{
+		"it was empty before": {0, longRound + roundTarget},
+		"it has stood":        {300 * time.Millisecond, pause + roundTarget},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			q := &Queue{scheduler: newScheduler(1), debt: func() int { return 0 }}
+			q.metrics = newMetrics(prometheus.NewRegistry(), q)
+			var told time.Duration
+			submit := func() {
+				q.add(&Task{Cost: maxQuantumPerCore, Start: func(waited time.Duration, _ *api.Error) { told = waited }})
+			}
+			endRound := func(took time.Duration) {
+				time.Sleep(took)
+				q.release(round{now: time.Now(), busy: took, elapsed: took})
+			}
+			submit()
+			for range c.standing / roundTarget {
+				submit()
+				endRound(roundTarget)
+			}
+			submit()
+			endRound(pause)
+			endRound(roundTarget)
+			if told != c.want {
+				t.Errorf("%s: the last task is told of %v, want %v", name, told, c.want)
+			}
+		})
+	}
+}
+
 func TestOnlyAShortageOfItsOwnStrainsANode(t *testing.T) {
 	inDebt(t, nil, func(t *testing.T, q *Queue, _ *atomic.Int64) {
 		q.Refused(ErrDisks)

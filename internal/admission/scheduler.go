@@ -44,6 +44,7 @@ type scheduler struct {
 	lead       int // of promised work over clients' work, in weighted cost
 	background fifo
 	waiting    [classes]int
+	emptyAt    [classes]time.Duration // when each last had nothing waiting, by ran
 }
 
 func newScheduler(cores int) scheduler {
@@ -96,7 +97,10 @@ func (s *scheduler) noteFloods() {
 
 // add has a task wait.
 func (s *scheduler) add(t *Task, now time.Time) {
-	t.queued, t.queuedRan = now, s.ran
+	if s.waiting[t.Class] == 0 {
+		s.emptyAt[t.Class] = s.ran
+	}
+	t.queued, t.queuedRan, t.emptyAt = now, s.ran, s.emptyAt[t.Class]
 	if s.waiting[t.Class]++; t.Class == Background {
 		s.background.push(t)
 		return
@@ -104,6 +108,13 @@ func (s *scheduler) add(t *Task, now time.Time) {
 	s.foreground[t.Class].push(t)
 	s.limited = s.limited || s.credit <= 0
 }
+
+// backlog is how much of a task's wait its sender is told of, when [scheduler.ran] has come to ran.
+//
+// Senders narrow their windows for as long as they hear of long waits. But a node that keeps losing its processors makes
+// every request late, however few there are. The windows would close, and the node be idle whenever it did run.
+// So a wait counts only as far as the node has since worked without emptying its queue: a standing queue, as in CoDel.
+func (t *Task) backlog(waited, ran time.Duration) time.Duration { return min(waited, ran-t.emptyAt) }
 
 // bytes is what a flow has waiting.
 func (s *scheduler) bytes(f Flow) int {

@@ -43,12 +43,13 @@ type Task struct {
 	Deadline time.Time
 	// Due is for how long background work may be put off: see background.go.
 	Due time.Time
-	// Start is called once, with the time that the task has waited, and perhaps with why it
-	// was refused. It must not block.
+	// Start is called once, with the time that the task has waited behind other work (see [Task.backlog]),
+	// and perhaps with why it was refused. It must not block.
 	Start func(waited time.Duration, refusal *api.Error)
 
 	queued    time.Time
 	queuedRan time.Duration // the same, by [scheduler.ran]
+	emptyAt   time.Duration // likewise, when its class last had nothing waiting
 	place     int           // in its list, on arrival
 	next      *Task
 }

@@ -58,8 +58,9 @@ var _ Rounds = (*replication.Lead)(nil)
 const (
 	// An entry of thickEntry bytes spreads its cost thinly enough, and waits for no round.
 	thickEntry = 32 << 10
-	// roundsUnderWay is how many of a shard's entries may be unsettled before it sits a round out. So slow commits make thicker entries.
-	roundsUnderWay = 3
+	// Beyond roundsUnderWay unsettled entries, a shard sits rounds out until its next has gathered for one in slowParts of
+	// the time that the oldest has taken. So slow commits make thicker entries, but no turn waits for two commits in a row.
+	roundsUnderWay, slowParts = 3, 6
 )
 
 // gather takes note of turns that have joined the waiting entries, and proposes those that are due. It needs the lock.
@@ -80,8 +81,9 @@ func (s *Appender) mayPropose() bool {
 func (s *Appender) round() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if underWay := len(s.opened) - len(s.waiting); len(s.waiting) == 1 && s.waiting[0].bytes < thickEntry {
-		if underWay >= roundsUnderWay {
+	if len(s.waiting) == 1 { // full entries go one at a time, since the replicas are short of bandwidth
+		underWay, now := len(s.opened)-1, time.Now()
+		if underWay >= roundsUnderWay && now.Sub(s.opened[underWay]) < now.Sub(s.opened[0])/slowParts {
 			s.Log.(Rounds).AtNextRound(s.round)
 			return
 		}

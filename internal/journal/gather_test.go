@@ -2,8 +2,14 @@ package journal_test
 
 import (
 	"fmt"
+	"slices"
+	"sync"
 	"testing"
 	"time"
+
+	"github.com/keelhaul/keelhaul/internal/journal"
+	"github.com/keelhaul/keelhaul/internal/replication"
+	"github.com/keelhaul/keelhaul/test/rig"
 )
 
 func TestOnlyABusyShardGathersItsTurns(t *testing.T) {
@@ -27,4 +33,44 @@ func TestOnlyABusyShardGathersItsTurns(t *testing.T) {
 			})
 		})
 	}
+}
+
+// slowRounds is the log of a busy node whose commits take a quarter of a second.
+type slowRounds struct {
+	*replication.Lead
+	entries int
+}
+
+func (*slowRounds) Gathers() bool { return true }
+
+func (*slowRounds) AtNextRound(propose func()) { time.AfterFunc(8*time.Millisecond, propose) }
+
+func (l *slowRounds) Propose(command []byte, done func(any, error)) {
+	l.entries++
+	command = slices.Clone(command)
+	time.AfterFunc(250*time.Millisecond, func() { l.Lead.Propose(command, done) })
+}
+
+func TestNoTurnWaitsForTwoSlowCommits(t *testing.T) {
+	inWorld(t, 1, func(t *testing.T, w world) {
+		log := &slowRounds{Lead: w.Prefer(w.Nodes[0], rig.Shard)}
+		s, err := journal.Fence(t.Context(), journal.Config{
+			Log: log, DB: w.Nodes[0].Disk.DB, Node: w.Nodes[0].IP, Retention: week, Fail: func(err error) { t.Error(err) },
+		})
+		w.Must(err)
+		a, waits := w.activate(s, box), make([]time.Duration, 2000)
+		var all sync.WaitGroup
+		for i := range waits {
+			began, saved := time.Now(), w.begin(a, fee(fmt.Sprint(i)))
+			all.Go(func() {
+				w.Must(<-saved)
+				waits[i] = time.Since(began)
+			})
+			time.Sleep(time.Millisecond)
+		}
+		all.Wait()
+		if longest := slices.Max(waits); longest > 330*time.Millisecond || log.entries > 60 {
+			t.Errorf("the longest wait was %v, in %d entries", longest, log.entries)
+		}
+	})
 }

@@ -31,8 +31,8 @@ const (
 	HeaderTimeout = "Keelhaul-Timeout-Ms"
 )
 
-// HeaderQueue, on a response, is how long the request waited in admission queues, in
-// milliseconds. It is left out if that was less than one.
+// HeaderQueue, on a response, is how long the request waited behind other work in admission queues, in
+// milliseconds. It is left out if that was less than one. A node's own pause does not count, unless its queue stands.
 const HeaderQueue = "Keelhaul-Queue-Ms"
 
 // HeaderRetry comes with Retry-After, and is in milliseconds. A caller that keeps a window may go by it instead.
