@@ -12,8 +12,10 @@ const maxRiders = 499;
 export const ridersLength = 128 << 10;
 /** What a chain's turns should take at most, since all else in its batch waits for them. */
 const chainMs = 100;
-/** What the whole may take. */
+/** What the whole may take, if it grows by more than the least. */
 const tripMs = 500;
+/** Of a chain whose turns have taken little time. */
+const leastGrowth = 2;
 const maxGrowth = 8;
 /** For so many times as long as a chain took to break, messages go one at a time. */
 const rest = 4;
@@ -22,6 +24,8 @@ const rest = 4;
 export class Reach {
   #length = 1;
   #fastestMs = Infinity;
+  /** Of the latest chains that were late. */
+  #firstLate?: { length: number; tookMs: number };
   #restsUntil = 0;
 
   get riders(): number {
@@ -30,7 +34,13 @@ export class Reach {
 
   answered(length: number, tookMs: number): void {
     this.#fastestMs = Math.min(this.#fastestMs, tookMs);
-    const headroom = Math.min(chainMs / (tookMs - this.#fastestMs), tripMs / tookMs, maxGrowth);
+    const late = this.#firstLate;
+    // A chain that is half as long and hardly quicker waits for its host, and not for its turns. That needs longer ones.
+    if (late && 2 * length <= late.length + 1 && tookMs > 0.75 * late.tookMs) [this.#fastestMs, length] = [tookMs, late.length];
+    // Of a lone message's time, all may be its turn's.
+    const growth = Math.min(Math.max(tripMs / tookMs, length > 1 ? leastGrowth : 0), maxGrowth);
+    const headroom = Math.min(chainMs / (tookMs - this.#fastestMs), growth);
+    this.#firstLate = headroom < 1 ? (late ?? { length, tookMs }) : undefined;
     const fits = Math.max(Math.round(length * headroom), 1);
     this.#length = headroom < 1 ? fits : Math.max(this.#length, fits);
   }

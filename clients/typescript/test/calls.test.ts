@@ -3,10 +3,12 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { createHash } from "node:crypto";
+import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { gzipSync } from "node:zlib";
 import { type CallOptions, Client, type Fetch, Unavailable, Unknown } from "keelhaul";
+import { Reach } from "../dist/chain.js";
 
 const historyHeader = "Keelhaul-Seen-History";
 const ack = { status: 200, position: 1, token: 1, duplicate: false, reply: null };
@@ -347,4 +349,21 @@ test("early messages in doubt block nothing, though they are retried in a batch"
   await Promise.all(toAll("early", leave.signal).map((call) => assert.rejects(call, Unknown)));
   cluster.judge = (id) => (id === "early" ? problem(409, "not_yet", { settled: true }) : ack);
   await Promise.all(toAll("open"));
+});
+
+// An actor gets 200 messages a second. After the first second, its commits or its turns become slow.
+test("chains are long for a slow host, and short for a slow actor", () => {
+  type Case = { name: string } & Record<"commitMs" | "turnMs" | "longestWaitMs" | "longestChainMs", number>;
+  const cases: Case[] = JSON.parse(readFileSync(new URL("../../testdata/reach.json", import.meta.url), "utf8"));
+  for (const { name, commitMs, turnMs, longestWaitMs, longestChainMs } of cases) {
+    const reach = new Reach();
+    for (let nowMs = 0, sent = 0; nowMs < 10_000; ) {
+      const length = Math.min(reach.riders, Math.floor(nowMs / 5) - sent) + 1;
+      const tookMs = nowMs < 1000 ? 5 : commitMs + length * turnMs;
+      assert.ok(tookMs <= longestChainMs, `${name}: a chain took ${tookMs} ms`);
+      assert.ok(nowMs + tookMs - 5 * sent <= longestWaitMs, `${name}: it is far behind at ${nowMs} ms`);
+      reach.answered(length, tookMs);
+      [nowMs, sent] = [nowMs + tookMs, sent + length];
+    }
+  }
 });

@@ -14,25 +14,34 @@ from ._exchange import Request
 
 MAX_RIDERS, RIDERS_BYTES = 499, 256 << 10
 CHAIN_TIME = 0.1  # seconds that a chain's turns should take at most, since all else in its batch waits for them
-TRIP_TIME = 0.5  # seconds that the whole may take
-MAX_GROWTH = 8
+TRIP_TIME = 0.5  # seconds that the whole may take, if it grows by more than the least
+LEAST_GROWTH, MAX_GROWTH = 2, 8  # of a chain whose turns have taken little time
 REST = 4  # times as long as a chain took to break, messages go one at a time
 
 
 class Reach:
     """How many messages a line's next chain may have. It is one until an answer has shown how quick the actor is."""
 
-    __slots__ = ("_length", "_fastest", "_rests_until")
+    __slots__ = ("_length", "_fastest", "_first_late", "_rests_until")
 
     def __init__(self) -> None:
         self._length, self._fastest, self._rests_until = 1, math.inf, 0.0
+        self._first_late: tuple[int, float] | None = None  # of the latest chains that were late: its length and time
 
     def riders(self) -> int:
         return 0 if time.monotonic() < self._rests_until else min(self._length - 1, MAX_RIDERS)
 
     def answered(self, length: int, took: float) -> None:
         self._fastest = min(self._fastest, took)
-        headroom = min(CHAIN_TIME / max(took - self._fastest, 1e-6), TRIP_TIME / max(took, 1e-6), MAX_GROWTH)
+        if self._first_late:
+            late_length, late_took = self._first_late
+            # A chain that is half as long and hardly quicker waits for its host, and not for its turns. That needs longer ones.
+            if 2 * length <= late_length + 1 and took > 0.75 * late_took:
+                self._fastest, length = took, late_length
+        # Of a lone message's time, all may be its turn's.
+        growth = min(max(TRIP_TIME / max(took, 1e-6), LEAST_GROWTH if length > 1 else 0), MAX_GROWTH)
+        headroom = min(CHAIN_TIME / max(took - self._fastest, 1e-6), growth)
+        self._first_late = (self._first_late or (length, took)) if headroom < 1 else None
         fits = max(round(length * headroom), 1)
         self._length = fits if headroom < 1 else max(self._length, fits)
 
