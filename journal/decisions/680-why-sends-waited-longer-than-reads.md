@@ -63,16 +63,16 @@ Three real nodes had a core each on a quiet machine of 32 cores, and one or all 
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | The mean p99, s | 1.7 | 1.5 | 1.4 | 1.3 | 1.1 | 1.4 | 1.4 | 1.3 |
 | The mean longest wait | 2.5 | 2.3 | 2.5 | 2.2 | 1.9 | 2.2 | 2.2 | 2.3 |
-| The mean longest read | 1.0 | 1.2 | 1.0 | 1.0 | 0.8 | 1.0 | 1.0 | 1.0 |
+| The mean longest read | 1.2 | 1.2 | 1.0 | 1.0 | 0.8 | 1.0 | 0.9 | 1.0 |
 
 - **No window at all** was no better, and in the model twice as bad under real overload.
 - **Pauses that never count** would hide a flood of costly handlers, whose rounds are long too. Hence the standing queue.
-- **To refuse nobody for a pause** halved the refusals. But it lets a request wait beyond the half second that callers are told of, so it is not in.
+- **To refuse nobody for a pause** halved the refusals. But it lets a request wait beyond the half second after which a node promises to refuse, so it is not in.
 - To drop the client's caution, or to keep a round's quantum through a pause, gained nothing.
 
 ## What stands in the way
 
-A host that can do less than it is offered makes its backlog wait, whatever the client does, while reads pass that backlog. The first row of the model is such a case, with a limit of 2.1 s.
+A host that can do less than it is offered makes its backlog wait, whatever the client does, while reads pass that backlog. The first column of the model is such a case, with a limit of 2.1 s.
 On the 36 machines the slow hosts were no idler than before, so most of the 7.5 s was probably that. Only cheaper events, a steady heap or a quicker move of shards can mend it.
 
 A refused message still waits 0.3 to 1 s among the retries. In Python and TypeScript any refusal still halves the window.
