@@ -345,6 +345,24 @@ func TestThePinFindsWhatAnImportNames(t *testing.T) {
 	}
 }
 
+func TestALibraryKeepsThePackageThatItsNodeStartedWith(t *testing.T) {
+	t.Parallel()
+	p := programs[3]
+	p.files[1], p.texts[1] = "node_modules/unit.js", "exports.cents = PRICE;"
+	p.texts[0] = strings.Replace(p.texts[0], "./rates.json", "tariff", 1)
+	dir, env := p.install(t)
+	p.write(t, dir, [3]string{})
+	library := filepath.Join(dir, "node_modules/tariff")
+	must.Do(t, os.MkdirAll(filepath.Join(library, "node_modules"), 0o700))
+	must.Do(t, os.WriteFile(filepath.Join(library, "index.js"), []byte(`module.exports = require("unit");`), 0o600))
+	m := startNode(t, fmt.Sprintf("cd '%s' && %s", dir, p.command), env)
+	must.Do(t, os.WriteFile(filepath.Join(library, "node_modules/unit.js"), []byte("exports.cents = 10;"), 0o600))
+	m.replaceWorkers()
+	if cents := m.buy("nested"); cents != "5" {
+		t.Errorf("it charged %q cents, and its release charges 5", cents)
+	}
+}
+
 func TestAPathThatIsResolvedThroughAMovedLinkKeepsItsRelease(t *testing.T) {
 	t.Parallel()
 	p := programs[0]

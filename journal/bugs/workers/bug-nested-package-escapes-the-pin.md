@@ -8,8 +8,8 @@
 
 **The cause.** The disk resolves bare names, and the check passed over any extra file under `node_modules`.
 
-**The fix.** It passes over none that was written after the node's start.
+**The fix.** The second worker records what each `require` finds, and later ones go by that. The check also passes over no file that was written after the node's start. That alone left the node without workers.
 
-**Test.** `TestASourceThatOnlyTheNextReleaseHasRunsInNoWorker`.
+**Test.** `TestALibraryKeepsThePackageThatItsNodeStartedWith`, and `TestASourceThatOnlyTheNextReleaseHasRunsInNoWorker`.
 
-**Cost.** After such an installation a node starts no more workers until its restart. To record how every library's names resolve would avoid that, and was not built.
+**Cost.** If the library is an ES module, a node still starts no more workers after such an installation, until its restart.

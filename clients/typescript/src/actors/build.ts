@@ -22,7 +22,7 @@ interface Pin {
   /** By path. Native modules have no source. */
   sources: Record<string, string>;
   digests: Record<string, string>;
-  /** The files that each of the program's own names, by those names. */
+  /** The files that each file names, by those names. */
   resolved: Record<string, Record<string, string>>;
   madeMs: number;
   data?: Data;
@@ -70,7 +70,11 @@ function checkPin(size: number, launchedMs: number): Literal {
   const text = Buffer.alloc(size);
   readSync(PIN_FILE, text, 0, size, 0);
   const pin = JSON.parse(text.toString()) as Pin;
-  const data = (globalThis as Record<symbol, DataFiles | undefined>)[Symbol.for(DATA)]?.end();
+  const read = (globalThis as Record<symbol, DataFiles | undefined>)[Symbol.for(DATA)];
+  const data = read?.end();
+  for (const [parent, found] of Object.entries(read?.resolved ?? {})) {
+    pin.resolved[parent] = { ...pin.resolved[parent], ...found };
+  }
   const served = (globalThis as Record<symbol, Map<string, string> | undefined>)[Symbol.for(IN_FORCE)];
   if (served) forgetUnserved(served, launchedMs);
   const files = new Set([...loadedFiles(served), ...pin.late.filter((file) => served?.has(file) || isFile(file))]);

@@ -18,6 +18,8 @@ export interface Data {
 }
 
 export interface DataFiles {
+  /** The files that `require` has found, by their parents and the names that it was given. */
+  resolved: Record<string, Record<string, string>>;
   /** Ends the loading. What a provider reads later comes from the disk. */
   end(): Data;
 }
@@ -111,6 +113,7 @@ const PIN_DATA = `(pin, fs, Module, path, { fileURLToPath }) => {
   Module.syncBuiltinESMExports();
 
   return {
+    resolved: {},
     end() {
       loading = false;
       if (copies) fs.rmSync(copies, { recursive: true });
@@ -155,6 +158,14 @@ export const PRELOAD = `(pin, fs, Module, path, url) => {
   const data = (globalThis[Symbol.for("${DATA}")] = (${PIN_DATA})(pin, fs, Module, path, url));
   const onDisk = (file) => data.fromDisk(() => fs.readFileSync(file, "utf8"));
   const sources = new Map(Object.entries(pin.sources).filter(([file]) => !Module._cache[file]));
+  if (!pin.data) { // The second worker notes what each \`require\` finds, in libraries too.
+    const { _resolveFilename } = Module;
+    Module._resolveFilename = function (request, parent, isMain, options) {
+      const file = _resolveFilename.call(this, request, parent, isMain, options);
+      if (parent?.filename && !options?.paths) (data.resolved[parent.filename] ??= {})[request] = file;
+      return file;
+    };
+  }
   const unchanged = () => {
     try {
       const main = fs.realpathSync(Module._resolveFilename(process.argv[1], null, true));
@@ -169,7 +180,7 @@ export const PRELOAD = `(pin, fs, Module, path, url) => {
   const { _resolveFilename, _extensions: { ".js": loadScript, ".json": loadJson } } = Module;
   const { _compile } = Module.prototype;
   Module._resolveFilename = function (request, parent, ...rest) {
-    const file = pin.resolved[parent?.filename]?.[request] ?? request;
+    const file = (!rest[1]?.paths && pin.resolved[parent?.filename]?.[request]) || request;
     if (sources.has(file)) return file;
     try {
       return _resolveFilename.call(this, request, parent, ...rest);
