@@ -36,7 +36,7 @@ type flusher struct {
 	current *atomic.Pointer[flushPace] // of the latest flush, for the [guard]
 
 	draining atomic.Bool  // ended will be offered a value
-	awaited  atomic.Int32 // by so many callers of flush
+	awaited  atomic.Int32 // by so many writes and callers of flush
 
 	large    chan struct{} // held for a large write
 	hasLarge atomic.Bool   // there was one since the last flush
@@ -45,8 +45,14 @@ type flusher struct {
 
 func (f *flusher) crowded(s memtable.Sizes) bool { return s.Unflushed >= f.window+f.window/4 }
 
-// pressed reports whether writes will soon have to wait for the flush.
-func (f *flusher) pressed() bool { return f.crowded(f.store.recent.Sizes()) }
+// pressed reports whether writes will soon have to wait for the flush. A crowded memtable
+// is no such sign while the flush writes out the frozen window as fast as the next one fills.
+func (f *flusher) pressed() bool {
+	s := f.store.recent.Sizes()
+	written := min(int64(f.current.Load().written()*float64(s.Unflushed-s.Active)), f.window/2)
+	s.Unflushed -= written
+	return f.crowded(s)
+}
 
 // overheld reports whether snapshots have outrun the [detacher]. Iterators hold windows too, but
 // only for a moment, and one's owner may be the very writer. So those alone never make a write wait.
@@ -75,6 +81,8 @@ func (f *flusher) await(tooMuch func(memtable.Sizes) bool) {
 		return
 	}
 	defer f.waits.begin()()
+	f.awaited.Add(1)
+	defer f.awaited.Add(-1)
 	for f.failure.Err() == nil {
 		freed := *f.freed.Load()
 		if !tooMuch(f.measure()) {
@@ -157,7 +165,7 @@ func (f *flusher) flushWindow() error {
 		}
 	})
 	f.draining.Store(true)
-	pace := f.pace()
+	pace := f.pace(w.Bytes())
 	f.current.Store(pace)
 	defer pace.end()
 	err := f.absorb(w, pace, func() error {
@@ -182,13 +190,19 @@ func (f *flusher) retire(w *memtable.Window) {
 	wake.Up(f.ended)
 }
 
-// pace hurries a flush that somebody waits for, or that writes would soon have to wait for.
-func (f *flusher) pace() *flushPace {
+// pace is for a flush of so many bytes. It hurries one that somebody waits for, or that writes would soon have to wait for.
+func (f *flusher) pace(bytes int64) *flushPace {
 	log := f.log.Load()
 	if log == nil {
 		return nil
 	}
-	return newFlushPace(log.Written, func() bool {
+	// If the log grew longer than it is kept, each flush would delete segments that must then be made anew.
+	from, logRoom := log.Written(), max(int64(log.Kept()-1-log.Length())*log.SegmentBytes, bytes/flushedPerLogged, 1)
+	due := func() float64 {
+		filled := float64(f.store.recent.Sizes().Active) / float64(f.window)
+		return max(filled/flushDue, float64(log.Written()-from)/float64(logRoom))
+	}
+	return newFlushPace(bytes, due, func() bool {
 		select {
 		case <-f.stop:
 			return true

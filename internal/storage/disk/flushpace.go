@@ -9,15 +9,18 @@ import (
 )
 
 // At full speed a flush takes several processors and all of the device, at the same moment on every replica.
-// So it is spread over the writes that follow it, and is done when those have logged a quarter of what it has.
+// So it is spread over the writes that follow it, for as long as the memtable and the log have room for those.
 const (
+	// flushDue is how much of the next window may be filled when a flush ends. The rest is for a burst, or a slow fsync.
+	flushDue = 5.0 / 8
+	// flushedPerLogged bounds its pace when the log has no room left.
 	flushedPerLogged = 4
-	// idleFlushRate is how many bytes of rows it earns in a second besides, and flushCredit how many it begins with.
+	// idleFlushRate is the fewest bytes of rows that it earns in a second, and flushCredit how many it begins with.
 	idleFlushRate, flushCredit = 16 << 20, 4 << 20
 
 	flushStep, flushRest = 64 << 10, 2 * time.Millisecond
 
-	// A flush is late once it has earned so much more than it has written.
+	// A flush is late once the writes have got so far ahead of it.
 	flushSlack = 2 * flushCredit
 	// All other work together then writes one byte for so many of the flush's. But no write waits
 	// beyond its deadline, so that nothing starves, and the flush may itself wait for a compaction.
@@ -28,10 +31,10 @@ const (
 
 // flushPace is shared by the writers of one flush.
 type flushPace struct {
-	logged  func() uint64
+	bytes   int64          // of all its rows
+	due     func() float64 // the part of those that it should have written
 	hurried func() bool
 
-	from  uint64 // what logged said as the flush began
 	began time.Time
 	spent atomic.Int64
 	lent  atomic.Int64 // what others have written while it was late
@@ -40,8 +43,8 @@ type flushPace struct {
 	onDevice atomic.Int64 // how much longer its writers have lately waited for the device than done anything else
 }
 
-func newFlushPace(logged func() uint64, hurried func() bool) *flushPace {
-	return &flushPace{logged: logged, hurried: hurried, from: logged(), began: time.Now(), done: make(chan struct{})}
+func newFlushPace(bytes int64, due func() float64, hurried func() bool) *flushPace {
+	return &flushPace{bytes: bytes, due: due, hurried: hurried, began: time.Now(), done: make(chan struct{})}
 }
 
 // rows yields them no faster than they are earned. A nil pace is no limit.
@@ -93,13 +96,29 @@ func (p *flushPace) noteTimes(device, other time.Duration) {
 	p.onDevice.Store(int64(min(max(sum, -deviceMemory), deviceMemory)))
 }
 
+// late reports whether it should stand back for nobody.
 func (p *flushPace) late() bool {
+	return p.underWay() && (p.owed()-p.spent.Load() > flushSlack || p.hurried())
+}
+
+func (p *flushPace) underWay() bool {
+	if p == nil {
+		return false
+	}
 	select {
 	case <-p.done:
 		return false
 	default:
-		return p.earned()-p.spent.Load() > flushSlack || p.hurried()
+		return true
 	}
+}
+
+// written is the part of its rows that a flush under way has written.
+func (p *flushPace) written() float64 {
+	if !p.underWay() {
+		return 0
+	}
+	return float64(p.spent.Load()) / float64(max(p.bytes, 1))
 }
 
 func (p *flushPace) end() {
@@ -108,6 +127,8 @@ func (p *flushPace) end() {
 	}
 }
 
+func (p *flushPace) owed() int64 { return flushCredit + int64(p.due()*float64(p.bytes)) }
+
 func (p *flushPace) earned() int64 {
-	return flushCredit + flushedPerLogged*int64(p.logged()-p.from) + int64(time.Since(p.began).Seconds()*idleFlushRate)
+	return max(p.owed(), flushCredit+int64(time.Since(p.began).Seconds()*idleFlushRate))
 }

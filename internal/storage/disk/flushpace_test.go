@@ -53,7 +53,7 @@ func TestOnlyAFlushThatWaitsForTheDeviceHoldsOthersBack(t *testing.T) {
 		"it waits for a processor": {3 * time.Millisecond, false},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			late := newFlushPace(func() uint64 { return 0 }, func() bool { return true })
+			late := newFlushPace(0, func() float64 { return 0 }, func() bool { return true })
 			g := newGuard(narrowDevice{vfs.NewMem(), deviceRate, make(chan struct{}, 1)}, nil, nil, nil, 0)
 			g.flush.Store(late)
 			file, err := g.Create("1.sst", flushing)

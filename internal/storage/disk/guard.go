@@ -162,7 +162,7 @@ func (g *guard) Create(path string, c vfs.DiskWriteCategory) (vfs.File, error) {
 		file = &pacedFile{neverSynced{file}, background}
 	case flushing:
 		if slicer.Queue != nil { // before that there may be no log
-			slicer.Late = g.flushLate
+			slicer.Late = g.flush.Load().late
 			file = &pacedFile{file, func(int) { slicer.Step() }}
 		}
 	}

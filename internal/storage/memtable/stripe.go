@@ -42,6 +42,7 @@ type stripe struct {
 	hashed  hashIndex
 	ordinal [256]uint16 // of a kind among parts, from 1
 	parts   []*partRows
+	bytes   int64 // of the keys and values of its rows' latest versions
 }
 
 // A rowID is a row's place in its part. It never changes.
@@ -88,8 +89,11 @@ func (s *stripe) write(kind byte, w Write, hash, seq uint32, views []uint32) {
 	if w.Op == Delete {
 		flags = flagDeleted
 	}
+	s.bytes += int64(len(w.Key) + len(w.Value))
 	if row := s.find(kind, w.Key, hash); row != nil {
-		flags = flags&flagDeleted | s.version(*row).flags()&flagWasSet
+		old := s.version(*row)
+		flags = flags&flagDeleted | old.flags()&flagWasSet
+		s.bytes -= int64(old.size() - versionHeader)
 		// The old version is freed first, so a new one of about its size takes that very block.
 		*row = s.newVersion(s.prune(*row, seq, views), seq, flags, w.Key, w.Value)
 		return

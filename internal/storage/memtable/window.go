@@ -58,6 +58,14 @@ func KindSpan(kind byte) (s Span) {
 	return s
 }
 
+// Bytes is the size of the keys and values that [Window.Rows] yields of all kinds, and of any that went with a span.
+func (w *Window) Bytes() (bytes int64) {
+	for i := range w.rows {
+		bytes += w.rows[i].bytes
+	}
+	return bytes
+}
+
 // Kinds lists those in which the window may have a row or a deleted span.
 func (w *Window) Kinds() (kinds []byte) {
 	for kind := range 256 {
