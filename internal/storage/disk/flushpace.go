@@ -20,7 +20,7 @@ const (
 
 	flushStep, flushRest = 64 << 10, 2 * time.Millisecond
 
-	// A flush is late once the writes have got so far ahead of it.
+	// A flush is late once it is so far behind its pace.
 	flushSlack = 2 * flushCredit
 	// All other work together then writes one byte for so many of the flush's. But no write waits
 	// beyond its deadline, so that nothing starves, and the flush may itself wait for a compaction.
@@ -35,10 +35,10 @@ type flushPace struct {
 	due     func() float64 // the part of those that it should have written
 	hurried func() bool
 
-	began time.Time
-	spent atomic.Int64
-	lent  atomic.Int64 // what others have written while it was late
-	done  chan struct{}
+	began   time.Time
+	spent   atomic.Int64
+	waiting atomic.Int64 // bytes of other work that it holds back
+	done    chan struct{}
 
 	onDevice atomic.Int64 // how much longer its writers have lately waited for the device than done anything else
 }
@@ -79,7 +79,9 @@ func (p *flushPace) goFirst(bytes int) {
 	if p == nil || !p.heldUp() {
 		return
 	}
-	turn, deadline := p.lent.Add(int64(bytes))*flushedPerOther, time.Now().Add(otherDeadline)
+	// Its turn comes after those of the others that wait. What either side wrote earlier counts for nothing.
+	turn, deadline := p.spent.Load()+p.waiting.Add(int64(bytes))*flushedPerOther, time.Now().Add(otherDeadline)
+	defer p.waiting.Add(-int64(bytes))
 	for p.heldUp() && p.spent.Load() < turn && time.Now().Before(deadline) {
 		select {
 		case <-p.done:
@@ -88,7 +90,7 @@ func (p *flushPace) goFirst(bytes int) {
 	}
 }
 
-func (p *flushPace) heldUp() bool { return p.onDevice.Load() > 0 && p.late() }
+func (p *flushPace) heldUp() bool { return p.onDevice.Load() > 0 && p.behind(p.earned()) }
 
 // noteTimes takes how long a write or a sync took, and how long its writer did other things before it.
 func (p *flushPace) noteTimes(device, other time.Duration) {
@@ -96,9 +98,11 @@ func (p *flushPace) noteTimes(device, other time.Duration) {
 	p.onDevice.Store(int64(min(max(sum, -deviceMemory), deviceMemory)))
 }
 
-// late reports whether it should stand back for nobody.
-func (p *flushPace) late() bool {
-	return p.underWay() && (p.owed()-p.spent.Load() > flushSlack || p.hurried())
+// late reports whether it should no longer wait for an idle processor.
+func (p *flushPace) late() bool { return p != nil && p.behind(p.owed()) }
+
+func (p *flushPace) behind(goal int64) bool {
+	return p.underWay() && (goal-p.spent.Load() > flushSlack || p.hurried())
 }
 
 func (p *flushPace) underWay() bool {
