@@ -24,6 +24,7 @@ const deviceRead = 40 * time.Microsecond
 func (st stack) get(key []byte, wait func()) ([]byte, Presence, error) {
 	sections, unread := st.sections(make([]section, 0, 16), key, wait)
 	hash, prefetched := keyHash{key: key}, false
+	warmFilters(sections, &hash)
 	for i, s := range sections {
 		var began time.Time
 		if !s.filterIsCached() {
@@ -45,6 +46,25 @@ func (st stack) get(key []byte, wait func()) ([]byte, Presence, error) {
 		}
 	}
 	return nil, Absent, unread
+}
+
+// warmFilters reads what a look in each cached filter will, in loops so tight that the cache misses overlap.
+//
+//go:noinline
+func warmFilters(sections []section, hash *keyHash) (sum byte) {
+	if len(sections) < 2 {
+		return 0
+	}
+	filters, key := make([]*page, 0, 16), hash.under(sections[0].file.seed)
+	for _, s := range sections {
+		if p := s.root.below[s.index].filter.Load(); p != nil {
+			filters = append(filters, p)
+		}
+	}
+	for _, p := range filters {
+		sum += lineOf(p.data, key)[0]
+	}
+	return sum
 }
 
 // sections appends them from the newest run on. The error is of the run below those.
