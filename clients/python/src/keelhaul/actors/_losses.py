@@ -8,7 +8,7 @@ from __future__ import annotations
 
 import json
 import re
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from datetime import datetime, time
 from decimal import Decimal
 from enum import Enum
@@ -42,23 +42,39 @@ def changes(layout: Layout, value: Any, given: Any, written: Any, path: Path = (
         if isinstance(value, dict) and isinstance(given, dict) and isinstance(first := next(iter(value), None), Enum):
             if any(not has(written, (key,)) and _respells(type(first), key) for key in given):
                 yield loss(path, f"a key would be saved otherwise by {type(first).__name__}: keep its type, or migrate")
+        elif isinstance(value, (list, tuple)) and isinstance(given, list) and isinstance(written, list):
+            if len(value) != len(given):  # by a validator, which may have dropped what a type has made alike
+                yield from _changed_members(layout, value, given, written, path)
         for _, part, key in layout.parts(value, given):
             if key is None:
                 yield from changes(layout, part, given, written, path)
             elif has(written, (key,)):
                 yield from changes(layout, part, given[key], written[key], (*path, key))
+    elif isinstance(value, Enum) and layout.rewrites and _respelt(type(value), given) != written:
+        return  # so a validator has renamed it, and the enum never saw that name
     elif not isinstance(value, (datetime, time)) and _respells(type(value), given):  # a time is its instant and offset
         yield loss(path, f"it would be saved otherwise by {type(value).__name__}: keep its type, or migrate")
+    elif not isinstance(value, Enum):
+        yield from _by_enums(layout, given, [written], path)
+
+
+def _by_enums(layout: Layout, given: Any, written: list[Any], path: Path) -> Iterator[ValidationError]:
+    """Finds an enum that reads a stored name as one of those that would be saved."""
+    for kind in layout.enums:
+        if (name := _respelt(kind, given)) != given and name in written:
+            yield loss(path, f"a name would be saved otherwise by {kind.__name__}: keep its type, or migrate")
 
 
 def _changed_members(
-    layout: Layout, members: set[Any] | frozenset[Any], given: list[Any], written: list[Any], path: Path
+    layout: Layout, members: Iterable[Any], given: list[Any], written: list[Any], path: Path
 ) -> Iterator[ValidationError]:
     """A member has no place in its set, so each that would not be saved as it was is read again, by itself."""
     kind, kept = _kind_of(members), set(map(to_json, written))
     for i, stored in enumerate(given):
         if (text := to_json(stored)) in kept:
             continue
+        if not issubclass(kind, Enum):
+            yield from _by_enums(layout, stored, written, (*path, i))
         try:
             member = _bare(kind).validate_json(text, by_alias=True, by_name=False)
             saved = _bare(kind).dump_python(member, mode="json", by_alias=True, warnings=False)
@@ -67,7 +83,7 @@ def _changed_members(
         yield from changes(layout, member, stored, saved, (*path, i))
 
 
-def _kind_of(members: set[Any] | frozenset[Any]) -> Any:
+def _kind_of(members: Iterable[Any]) -> Any:
     return type(next((member for member in members if member is not None), None))
 
 
@@ -106,10 +122,14 @@ def _has_repeats(members: set[Any] | frozenset[Any], given: list[Any]) -> bool:
 
 
 def _respells(kind: Any, given: Any) -> bool:
+    return bool(_respelt(kind, given) != given)
+
+
+def _respelt(kind: Any, given: Any) -> Any:
     try:
-        return bool(_bare(kind).dump_python(_bare(kind).validate_json(to_json(given)), mode="json") != given)
+        return _bare(kind).dump_python(_bare(kind).validate_json(to_json(given)), mode="json")
     except (PydanticUserError, ValidationError):
-        return False  # so it is a validator that has read it
+        return given  # so it is a validator that has read it
 
 
 @cache
