@@ -176,15 +176,27 @@ var _ = guard([]safeguard{
 	{
 		name: "checkpoint: live entries are spilled",
 		file: "internal/storage/disk",
-		find: "s.spill(to, pace)", put: "s.spill(map[bool]wal.Position{false: to}[BROKEN], pace)",
+		find: "s.entries.pass(to)", put: "if !BROKEN { s.entries.pass(to) }",
 		test: "TestNoGroupKeepsTheLogFromBeingRecycled", seed: 1,
 	},
 	{
 		name: "checkpoint: a spill looks again",
 		file: "internal/storage/disk",
-		find: "if s.entries.holds(shard, l) {", put: "if BROKEN || s.entries.holds(shard, l) {",
+		find: "found && e.logged[i] == l {", put: "found && (BROKEN || e.logged[i] == l) {",
 		test:   "TestSpillDoesNotBringBackAnEntryThatWasReplaced",
 		unseen: "its reads take no time",
+	},
+	{
+		name: "checkpoint: a deletion during a spill reaches the tree",
+		file: "internal/storage/disk",
+		find: "e.treeEnd = max(e.treeEnd, old[len(old)-1].index+1)", put: "if !BROKEN { e.treeEnd = max(e.treeEnd, old[len(old)-1].index+1) }",
+		test: "TestSpillKeepsWhatWasLastWritten", unseen: "its reads take no time",
+	},
+	{
+		name: "checkpoint: a segment outlasts the reads of its entries",
+		file: "internal/storage/disk",
+		find: "s.entries.firstRead.Load()", put: "s.entries.firstRead.Load()+map[bool]uint64{true: 1 << 40}[BROKEN]",
+		test: "TestSegmentIsKeptUntilItsEntriesAreReadFromTheTree", unseen: "the moment is too brief",
 	},
 	{
 		name: "checkpoint: commits under way",

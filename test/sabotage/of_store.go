@@ -91,6 +91,12 @@ var _ = guard([]safeguard{
 		test: "TestUrgentCopyLeavesRoomForTheEntriesInTheLog", unseen: "its disks are never full",
 	},
 	{
+		name: "room: the entries that are due to be spilled are owed to the flush",
+		file: "internal/storage/disk",
+		find: "x.due.Store(due)", put: "if !BROKEN { x.due.Store(due) }",
+		test: "TestLogOfABriefAbsenceIsNeverCopied", unseen: "its disks are never full",
+	},
+	{
 		name: "room: a merge counts what copies have claimed",
 		file: "internal/storage/disk",
 		find: "copying := uint64(m.space.spending.copying.Load())", put: "copying := map[bool]uint64{false: uint64(m.space.spending.copying.Load())}[BROKEN]",

@@ -11,7 +11,7 @@ import (
 // A disk that is full stops its node, so [space] is the one account of its room, and every writer draws on that.
 //
 //   - The log and the flushes cannot wait, since Raft would. Their sizes follow the disk's (see [space.memoryForWrites]), so that
-//     the reserve holds them. What the memtable has is owed to the next flush, and nobody else may have it.
+//     the reserve holds them. What the memtable has, and what is due to be spilled, is owed to the next flush, and nobody else may have it.
 //   - Whatever a host proposes must get past [space.Spend], which slows it as the room shrinks, and stops it at the floor.
 //     So must the rows of a restore.
 //   - A replica that catches up may be far faster than its hosts were, and so must get past [space.SpendOnBacklog].
@@ -64,7 +64,7 @@ func (s *space) expected(usage vfs.DiskUsage) uint64 {
 	return min(uint64(s.spending.logged.Load())*copiesOnDisk/copiesInLog, reserveOf(usage, s.buffer)/2)
 }
 
-func (s *space) owed() uint64 { return uint64(s.unflushed.Sizes().Total) }
+func (s *space) owed() uint64 { return uint64(s.unflushed.Sizes().Total) + s.unspilled.due.Load() }
 
 // memoryForWrites is how much of the store's memory counts for the sizes of its write buffer, and so of its log, flushes and files.
 func (s *space) memoryForWrites(memory int64) int64 {

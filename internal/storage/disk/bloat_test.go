@@ -20,7 +20,7 @@ func TestBloatedSegmentIsReleasedBeforeItCanBrake(t *testing.T) {
 			must(t, errors.Join(d.Sync(b), b.Close()))
 			synctest.Wait()
 		}
-		if length := d.DB.log.Length() + d.DB.log.Bloat(); length >= maxSegments {
+		if length := d.DB.log.Length() + d.DB.log.Bloat(); length >= longSegments {
 			t.Errorf("the log will be %d segments long as soon as another ends", length)
 		}
 		if d.compactions.paused.Load() {

@@ -2,10 +2,7 @@ package disk
 
 import (
 	"sync/atomic"
-	"time"
 
-	"github.com/keelhaul/keelhaul/internal/admission"
-	"github.com/keelhaul/keelhaul/internal/base/wake"
 	"github.com/keelhaul/keelhaul/internal/storage/wal"
 )
 
@@ -14,9 +11,9 @@ import (
 // A flush holds only what the log has fsynced: see [flusher.flushWindow]. So the tree is never
 // ahead of the log, though a leader applies entries before its own fsync of them.
 //
-// A row says where replay begins. It is written only when the store has all from before that
-// position, live entries included. Windows reach the tree whole and in their order, so the row
-// is there no sooner than they are. Only then are the segments before it recycled.
+// A row says where replay begins. It is written only when the memtable has all rows from before that position,
+// and the live entries from there go with its window: see [spill]. Windows reach the tree whole and in their
+// order, so the row is there no sooner than those are. Only then are the segments before it recycled.
 //
 // The tables may well have later writes too. Replay does no harm there: each record sets or
 // deletes rows outright, so each row ends as the last record that touched it left it.
@@ -24,14 +21,15 @@ import (
 const (
 	// segmentsPerBuffer gives a segment's size, as a part of a write buffer.
 	segmentsPerBuffer = 4
-	// maxSegments bounds the log, and with it the time that a start takes. Mostly the write
-	// buffer is full and flushed well before.
-	maxSegments = 4 * segmentsPerBuffer
+	// longSegments is the length of the log at which a flush begins, if the memtable is not full before.
+	longSegments = 3 * segmentsPerBuffer
+	// maxSegments is that by which it should have ended. It bounds the time that a start takes.
+	maxSegments = 5 * segmentsPerBuffer
 	// fewSegments takes its place on a disk whose room is all but gone.
 	fewSegments = segmentsPerBuffer
 	// brakeSegments is the length from which new entries wait for the checkpoint. Those between the
 	// two are for what comes while it hurries.
-	brakeSegments = maxSegments + 2*segmentsPerBuffer
+	brakeSegments = maxSegments + segmentsPerBuffer
 )
 
 // replayStart is the row at [replayKey]. It also holds the log's secret, so that the log is
@@ -62,9 +60,7 @@ type checkpointer struct {
 	compactions *scheduler
 	debt        *debt
 	failure     *failure
-	queue       *atomic.Pointer[admission.Queue] // see [Disk.PaceBy]
 	waits       *waitMeter
-	lastSpill   atomic.Int64 // in milliseconds
 
 	stop <-chan struct{}
 	wake chan struct{} // a segment or a flush has ended
@@ -86,12 +82,9 @@ func (c *checkpointer) clearWay() {
 		c.store.tree.db.Metrics().Levels[0].Sublevels < stallDepth/2)
 }
 
-func isLong(log *wal.Log) bool { return log.Length()+log.Bloat() >= log.Kept() }
+func isLong(log *wal.Log) bool { return log.Length()+log.Bloat() >= min(log.Kept(), longSegments) }
 
-func nearBrake(log *wal.Log) bool { return log.Length()+log.Bloat() >= (maxSegments+brakeSegments)/2 }
-
-// late reports whether the log is long, or the memtable nearly full. Work that shortens them then stands back for nobody.
-func (c *checkpointer) late() bool { return c.length() >= maxSegments || c.store.flusher.pressed() }
+func nearBrake(log *wal.Log) bool { return log.Length()+log.Bloat() >= maxSegments }
 
 // brake waits while the log is too long. Entries that are kept for an absent replica must be spilled before
 // their segment is released, and a follower has no other way to slow those that outrun that.
@@ -137,14 +130,7 @@ func (c *checkpointer) step() error {
 	if c.store.log.Bloat() == 0 || !isLong(c.store.log) {
 		goal--
 	}
-	to := min(goal, c.start.from.Segment+segmentsPerBuffer)
-	if to < goal {
-		wake.Up(c.wake) // segments are released on the way, so that the brake never holds for long
-	}
-	slicer := admission.Slicer{Queue: c.queue.Load(), Late: c.late}
-	if err := c.advance(wal.Position{Segment: to}, slicer.Step); err != nil {
-		return err
-	}
+	c.advance(wal.Position{Segment: goal})
 	err := c.release()
 	c.clearWay()
 	// It must not wait for the flush: one that is under way may free segments much sooner, and mostly enough.
@@ -163,9 +149,7 @@ func (c *checkpointer) checkpoint() (wal.Position, error) {
 	if err := c.store.log.SyncAll(); err != nil {
 		return wal.Position{}, err
 	}
-	if err := c.advance(c.store.log.Durable(), func() {}); err != nil {
-		return wal.Position{}, err
-	}
+	c.advance(c.store.log.Durable())
 	if err := c.store.flusher.flush(); err != nil {
 		return wal.Position{}, err
 	}
@@ -174,21 +158,18 @@ func (c *checkpointer) checkpoint() (wal.Position, error) {
 }
 
 // advance has replay begin at a position, from the next flush on.
-func (c *checkpointer) advance(to wal.Position, pace func()) error {
+func (c *checkpointer) advance(to wal.Position) {
 	if !c.start.from.Before(to) {
-		return nil
+		return
 	}
 	s := c.store
 	s.commits.await()
-	defer timeInto(&c.lastSpill, time.Now())
-	if err := s.spill(to, pace); err != nil {
-		return err
-	}
+	s.entries.pass(to)
 	c.start.from = to
 	b := s.NewBatch()
 	b.Set(replayKey, c.start.encode())
 	b.commitUnlogged()
-	return b.Close()
+	_ = b.Close() // always nil
 }
 
 // release frees the segments that no start can need any more.
@@ -198,7 +179,7 @@ func (c *checkpointer) release() error {
 	if err := get(s.tree, replayKey, flushed.decode); err != nil {
 		return err
 	}
-	s.log.Release(flushed.from.Segment)
+	s.log.Release(min(flushed.from.Segment, s.entries.firstRead.Load()))
 	close(*c.released.Swap(new(make(chan struct{}))))
 	return nil
 }

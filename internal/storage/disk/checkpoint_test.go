@@ -369,7 +369,7 @@ func TestNoGroupKeepsTheLogFromBeingRecycled(t *testing.T) {
 			b.DeleteEntries(1, 0, index)
 			must(t, errors.Join(d.Sync(b), b.Close()))
 			synctest.Wait()
-			if n := len(contents(t, files, testStore, ".log")); n > maxSegments+3 {
+			if n := len(contents(t, files, testStore, ".log")); n > longSegments+3 {
 				t.Fatalf("the log has %d segments", n)
 			}
 		}

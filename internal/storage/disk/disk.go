@@ -170,7 +170,7 @@ func open(e env.Env, folder *folder, name string, s settings) (*Disk, error) {
 	}
 	d.failure = failure{folder: folder, reverted: d.lineage.disown, failed: make(chan struct{})}
 	d.space = space{env: e, dir: folder.dir, failure: &d.failure, short: make(chan struct{}, 1), pressed: make(chan struct{}, 1)}
-	d.waits = newWriteWaits(e.Log, func() []any { return lagFigures(&d.flusher, &d.checkpoints) })
+	d.waits = newWriteWaits(e.Log, func() []any { return lagFigures(&d.flusher) })
 	d.debt = debt{
 		failure: &d.failure, held: &d.waits.compaction,
 		tolerated: flushesGathered(s.memory) + flushesMeanwhile, reshaped: make(chan struct{}, 1),
@@ -181,11 +181,11 @@ func open(e env.Env, folder *folder, name string, s settings) (*Disk, error) {
 	d.retainer, d.foundFull = files, s.foundFull
 	d.guard = newGuard(files, d.Fail, d.failed, syncs, e.Files)
 	d.checkpoints = checkpointer{
-		failure: &d.failure, debt: &d.debt, queue: &d.guard.queue, waits: &d.waits.checkpoint,
+		failure: &d.failure, debt: &d.debt, waits: &d.waits.checkpoint,
 		stop: d.stop, wake: make(chan struct{}, 1), busy: make(chan struct{}, 1),
 	}
 	d.checkpoints.released.Store(new(make(chan struct{})))
-	d.guard.debt, d.guard.flushLate = &d.debt, d.checkpoints.late
+	d.guard.debt = &d.debt
 	if d.Fail(folder.makeDir(folder.store)); d.Err() == nil {
 		d.Fail(files.survey(folder.store))
 	}

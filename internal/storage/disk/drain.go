@@ -3,6 +3,7 @@ package disk
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -26,8 +27,11 @@ type drain struct {
 }
 
 // absorb calls logged before the tree may have anything of the window.
-func (d *drain) absorb(w *memtable.Window, pace *flushPace, logged func() error) error {
+func (d *drain) absorb(w *memtable.Window, entries *spill, pace *flushPace, logged func() error) error {
 	kinds := w.Kinds()
+	if at, found := slices.BinarySearch(kinds, KindLog); !found && len(entries.entries) > 0 {
+		kinds = slices.Insert(kinds, at, KindLog)
+	}
 	tables := make([]*Table, len(kinds))
 	var writing errgroup.Group
 	writing.SetLimit(d.writers)
@@ -38,7 +42,7 @@ func (d *drain) absorb(w *memtable.Window, pace *flushPace, logged func() error)
 			if tables[i] = d.tree.newTable(flushing); inRuns([]byte{kind}) {
 				return writeRun(tables[i], w, kind, pace)
 			}
-			tables[i].paths, err = d.writeKind(w, kind, pace)
+			tables[i].paths, err = d.writeKind(w, entries, kind, pace)
 			return err
 		})
 	}
@@ -60,15 +64,15 @@ func writeRun(t *Table, w *memtable.Window, kind byte, pace *flushPace) (err err
 	return errors.Join(err, t.Close())
 }
 
-func (d *drain) writeKind(w *memtable.Window, kind byte, pace *flushPace) (paths []string, err error) {
+func (d *drain) writeKind(w *memtable.Window, entries *spill, kind byte, pace *flushPace) (paths []string, err error) {
 	out := kindWriter{drain: d, window: w, rest: memtable.KindSpan(kind)}
+	rows := w.Rows(kind)
+	var unread error
 	if kind == KindLog {
-		if out.cuts, err = d.tree.logCuts(w); err != nil {
-			return nil, err
-		}
+		rows, out.cuts = entries.over(w, &unread), d.tree.logCuts(w, entries)
 	}
 	older := olderRows{tree: d.tree, span: out.rest}
-	for row := range pace.rows(w.Rows(kind)) {
+	for row := range pace.rows(rows) {
 		// Most mail and timers come and go within a window, and the tree need not hear of them.
 		if row.Deleted && row.WasSet && !older.mayHave(row.Key) {
 			continue
@@ -77,7 +81,7 @@ func (d *drain) writeKind(w *memtable.Window, kind byte, pace *flushPace) (paths
 			break
 		}
 	}
-	err = errors.Join(err, older.close(), out.cutUpTo(out.rest.End), out.endTable(out.rest.End))
+	err = errors.Join(err, unread, older.close(), out.cutUpTo(out.rest.End), out.endTable(out.rest.End))
 	return out.paths, err
 }
 

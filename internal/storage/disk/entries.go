@@ -7,10 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"maps"
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/base/limits"
@@ -23,15 +23,13 @@ import (
 // in memory says where that is.
 //
 // An entry that outlives its segment, because its group is idle or a replica lags, is spilled:
-// copied to the tree, as a row of [KindLog]. So no group ever keeps the log from being recycled,
-// and the index never covers more than a few segments.
+// copied to the tree, as a row of [KindLog]: see [spill]. So no group ever keeps the log from
+// being recycled, and the index never covers more than the log.
 
 const (
 	// largeEntry is the size above which an entry goes into the tree at once. Its writer has
 	// set memory aside for it, and whoever spilled it later would have none.
 	largeEntry = 2 * limits.EntryFull
-	// spillBytes of entries are spilled at a time. New entries wait meanwhile.
-	spillBytes = 64 << 10
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -108,6 +106,10 @@ type entryIndex struct {
 	mu      sync.Mutex
 	shards  map[ident.Shard]*shardEntries
 	treeEnd uint64 // of a shard that is not among those
+
+	passed    wal.Position  // the next flush spills the entries before this
+	due       atomic.Uint64 // their size, or more if some have been deleted since
+	firstRead atomic.Uint64 // no entry is read from an earlier segment
 }
 
 func newEntryIndex() *entryIndex {
@@ -209,78 +211,6 @@ func (x *entryIndex) from(shard ident.Shard, index uint64) (loggedEntry, bool) {
 func (x *entryIndex) holds(shard ident.Shard, l loggedEntry) bool {
 	now, ok := x.from(shard, l.index)
 	return ok && now == l
-}
-
-// before lists the entries that lie before a position, by shard.
-func (x *entryIndex) before(p wal.Position) map[ident.Shard][]loggedEntry {
-	x.mu.Lock()
-	defer x.mu.Unlock()
-	old := map[ident.Shard][]loggedEntry{}
-	for shard, e := range x.shards {
-		for _, l := range e.logged {
-			if l.at.Before(p) {
-				old[shard] = append(old[shard], l)
-			}
-		}
-	}
-	return old
-}
-
-// spilled notes that the tree has these entries, which are in the order of their indexes.
-func (x *entryIndex) spilled(shard ident.Shard, these []loggedEntry) {
-	x.mu.Lock()
-	defer x.mu.Unlock()
-	e := x.of(shard)
-	for _, l := range these {
-		e.forget(l.index, l.index+1)
-		e.treeEnd = max(e.treeEnd, l.index+1)
-	}
-}
-
-// spill copies to the tree the entries that lie before a position. That write is not logged:
-// until a flush has saved it, a restart replays the records that the entries came from.
-func (s *Store) spill(before wal.Position, pace func()) error {
-	old := s.entries.before(before)
-	for _, shard := range slices.Sorted(maps.Keys(old)) {
-		for rest := old[shard]; len(rest) > 0; pace() {
-			n := 0
-			for size := 0; n < len(rest) && size < spillBytes; n++ {
-				size += int(rest[n].size)
-			}
-			if err := s.spillSome(shard, rest[:n]); err != nil {
-				return err
-			}
-			rest = rest[n:]
-		}
-	}
-	return nil
-}
-
-func (s *Store) spillSome(shard ident.Shard, some []loggedEntry) (err error) {
-	r := s.Entries(shard)
-	defer r.Close()
-	values := make([][]byte, len(some))
-	for i, l := range some {
-		if values[i], err = r.readLogged(l); err != nil {
-			return err
-		}
-	}
-
-	s.admit()
-	s.entries.writing <- struct{}{}
-	defer func() { <-s.entries.writing }()
-	b := s.NewBatch()
-	defer b.Close()
-	var live []loggedEntry
-	for i, l := range some {
-		if s.entries.holds(shard, l) { // or it was replaced or deleted while it was read
-			b.Set(entryKey(shard, l.index), values[i])
-			live = append(live, l)
-		}
-	}
-	b.commitUnlogged()
-	s.entries.spilled(shard, live)
-	return nil
 }
 
 // EntryReader reads one shard's entries, wherever they are. The values that it gives are the caller's.

@@ -158,17 +158,12 @@ func (f *flusher) flushWindow() error {
 		f.giveWay()
 	}
 	defer timeInto(&f.lastFlush, time.Now())
-	s := f.store
-	w := s.recent.Freeze(func(b *memtable.Batch) {
-		if reach := s.commits.reached(); reach.Segment != 0 {
-			b.Add(memtable.Set, reachKey, encodePosition(reach))
-		}
-	})
 	f.draining.Store(true)
-	pace := f.pace(w.Bytes())
+	w, entries := f.store.freeze()
+	pace := f.pace(w.Bytes() + entries.bytes)
 	f.current.Store(pace)
 	defer pace.end()
-	err := f.absorb(w, pace, func() error {
+	err := f.absorb(w, entries, pace, func() error {
 		// Every batch in the window was logged first. So after this fsync it holds nothing that a crash could take from the log.
 		if log := f.log.Load(); log != nil {
 			f.failure.Fail(log.SyncAll())
@@ -177,15 +172,16 @@ func (f *flusher) flushWindow() error {
 	})
 	f.draining.Store(false)
 	if err == nil && f.failure.Err() == nil { // or the guard may have dropped its tables
-		f.retire(w)
+		f.retire(w, entries)
 	}
 	return err
 }
 
 // retire follows a window's arrival in the tree.
-func (f *flusher) retire(w *memtable.Window) {
+func (f *flusher) retire(w *memtable.Window, entries *spill) {
 	f.store.recent.Retire()
 	f.store.attached.rebase(w, f.tree)
+	entries.done()
 	wake.Up(f.retired)
 	wake.Up(f.ended)
 }

@@ -64,10 +64,8 @@ func syncManifests(f *folder, names []string) error {
 
 // freeReplayed makes a checkpoint at the start of a segment, in the middle of a replay, and removes the earlier ones.
 func (d *Disk) freeReplayed(segment uint64) error {
-	c := &d.checkpoints
-	if err := c.advance(wal.Position{Segment: segment}, func() {}); err != nil {
-		return err
-	} else if err := d.flusher.flush(); err != nil {
+	d.checkpoints.advance(wal.Position{Segment: segment})
+	if err := d.flusher.flush(); err != nil {
 		return err
 	}
 	d.retainer.release()

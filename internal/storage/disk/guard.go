@@ -44,7 +44,6 @@ type guard struct {
 	tableSyncs tableSyncs
 	debt       *debt
 	flush      atomic.Pointer[flushPace] // of the latest
-	flushLate  func() bool               // see [checkpointer.late]
 	mergesLate func() bool               // see [runs.Store.Late]
 
 	mu      sync.Mutex

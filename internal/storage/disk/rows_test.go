@@ -176,7 +176,7 @@ func (f rowFuzzer) run() {
 		case dice < 32: // with a window frozen, both before the tree has it and after
 			d.flusher.alone(func() error {
 				window := d.DB.recent.Freeze(func(*memtable.Batch) {})
-				defer d.flusher.retire(window)
+				defer d.flusher.retire(window, &spill{store: d.DB})
 				look := func() error {
 					b := d.DB.NewBatch()
 					for range 200 {
@@ -191,7 +191,7 @@ func (f rowFuzzer) run() {
 					f.checkGets(d.DB, rows)
 					return d.DB.log.SyncAll()
 				}
-				return errors.Join(d.flusher.absorb(window, nil, look), look())
+				return errors.Join(d.flusher.absorb(window, &spill{store: d.DB}, nil, look), look())
 			})
 		}
 		f.checkGets(d.DB, rows)

@@ -242,10 +242,10 @@ func TestSnapshotFromWithinAFlushKeepsBothItsWindows(t *testing.T) {
 		var s *Snapshot
 		d.flusher.alone(func() error {
 			window := d.DB.recent.Freeze(func(*memtable.Batch) {})
-			defer d.flusher.retire(window)
+			defer d.flusher.retire(window, &spill{store: d.DB})
 			write("newer ")
 			s = d.DB.NewSnapshot()
-			return d.flusher.absorb(window, nil, d.DB.log.SyncAll)
+			return d.flusher.absorb(window, &spill{store: d.DB}, nil, d.DB.log.SyncAll)
 		})
 		defer s.Close()
 		write("later ")

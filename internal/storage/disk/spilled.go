@@ -15,7 +15,7 @@ import (
 const longLog = smallTable / 4
 
 // logCuts lists the keys before which a window's tables of [KindLog] should end, in order.
-func (t *tree) logCuts(w *memtable.Window) (cuts [][]byte, _ error) {
+func (t *tree) logCuts(w *memtable.Window, entries *spill) (cuts [][]byte) {
 	type extent struct {
 		Span
 		bytes int
@@ -28,6 +28,13 @@ func (t *tree) logCuts(w *memtable.Window) (cuts [][]byte, _ error) {
 		}
 		last := &extents[len(extents)-1]
 		last.End, last.bytes = row.Key, last.bytes+len(row.Value)
+	}
+	for shard, some := range entries.entries {
+		e := extent{Span: Span{Start: entryKey(shard, some[0].index), End: entryKey(shard, some[len(some)-1].index)}}
+		for _, l := range some {
+			e.bytes += int(l.size)
+		}
+		extents = append(extents, e)
 	}
 	for _, s := range w.Spans(memtable.KindSpan(KindLog)) {
 		extents = append(extents, extent{Span: s})
@@ -44,5 +51,5 @@ func (t *tree) logCuts(w *memtable.Window) (cuts [][]byte, _ error) {
 			cuts = append(cuts, next.Start)
 		}
 	}
-	return cuts, nil
+	return cuts
 }

@@ -83,10 +83,10 @@ func (m *waitMeter) end(took time.Duration) (notable bool) {
 }
 
 // lagFigures says, for a line of the log, how far the flushes and the checkpoint are behind.
-func lagFigures(f *flusher, c *checkpointer) []any {
+func lagFigures(f *flusher) []any {
 	figures := []any{
 		"memtable_mib", f.store.recent.Sizes().Total >> 20, "window_mib", f.window >> 20,
-		"last_flush_ms", f.lastFlush.Load(), "last_spill_ms", c.lastSpill.Load(),
+		"last_flush_ms", f.lastFlush.Load(), "spill_mib", f.store.entries.due.Load() >> 20,
 	}
 	if log := f.log.Load(); log != nil {
 		figures = append(figures, "log_segments", log.Length())
