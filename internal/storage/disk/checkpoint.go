@@ -21,15 +21,16 @@ import (
 const (
 	// segmentsPerBuffer gives a segment's size, as a part of a write buffer.
 	segmentsPerBuffer = 4
-	// longSegments is the length of the log at which a flush begins, if the memtable is not full before.
-	longSegments = 3 * segmentsPerBuffer
-	// maxSegments is that by which it should have ended. It bounds the time that a start takes.
-	maxSegments = 5 * segmentsPerBuffer
+	// maxSegments bounds the log, and with it the time that a start takes.
+	maxSegments = 4 * segmentsPerBuffer
+	// longSegments is the length at which a flush begins, if the memtable is not full before.
+	// Those between the two are what it is spread over.
+	longSegments = maxSegments - 5
 	// fewSegments takes its place on a disk whose room is all but gone.
 	fewSegments = segmentsPerBuffer
 	// brakeSegments is the length from which new entries wait for the checkpoint. Those between the
 	// two are for what comes while it hurries.
-	brakeSegments = maxSegments + segmentsPerBuffer
+	brakeSegments = maxSegments + 2*segmentsPerBuffer
 )
 
 // replayStart is the row at [replayKey]. It also holds the log's secret, so that the log is
@@ -84,7 +85,7 @@ func (c *checkpointer) clearWay() {
 
 func isLong(log *wal.Log) bool { return log.Length()+log.Bloat() >= min(log.Kept(), longSegments) }
 
-func nearBrake(log *wal.Log) bool { return log.Length()+log.Bloat() >= maxSegments }
+func nearBrake(log *wal.Log) bool { return log.Length()+log.Bloat() >= (maxSegments+brakeSegments)/2 }
 
 // brake waits while the log is too long. Entries that are kept for an absent replica must be spilled before
 // their segment is released, and a follower has no other way to slow those that outrun that.
