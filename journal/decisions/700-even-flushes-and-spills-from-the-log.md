@@ -21,7 +21,7 @@ That device keeps up with about 600 MB a second, and with 450 when its host is b
 No format did, nor what a crash leaves.
 
 1. **A flush is spread over the room that there is.** It used to end when a quarter of its size had been logged. Now it ends as the next window is five eighths full, or the log is about to outgrow its files.
-   It begins at 11 segments, not 16, to have that room. It takes no slices only while it is behind that pace.
+   It begins at 12 segments, not 16, to have that room. It takes no slices only while it is behind that pace.
 2. **A flush spills entries straight from the log.** They went through the memtable, one or two segments after they were logged. Now the index lists them as the window is frozen.
    So they take no memory and cause no flush, and those that are truncated before it are never copied.
 3. **Only writes that wait count against a late flush.** With 1, a flush is late now and then, and the old account ran up a debt that held a copy for a second. `TestFlushGoesBeforeCopiesWhichStillAdvance` found that.
@@ -42,7 +42,7 @@ In these runs a flush began at 12 segments and ended at 19.
 | The return's worst second, s | 7.9, 1.6, 4.7 | 1.1, 2.7, 6.3 |
 | The longest wait, s | 10.4, 2.3, 6.1 | 1.5, 5.3, 11.7 |
 
-**The longer log was a mistake.** Its new segments were filled with zeros just as the zone was lost, which cost more bytes than the change had saved. So the log has its old bound again, and the flush begins earlier instead.
+**The longer log was a mistake.** Its new segments were filled with zeros just as the zone was lost, which cost more bytes than the change had saved. So the log has its old bound again, and a flush is spread over four segments, not seven.
 That form has not run on the quiet machine.
 
 ## What failed
@@ -52,7 +52,7 @@ That form has not run on the quiet machine.
 ## What it costs
 
 By reckoning, not measured: the memtable holds up to 1.6 windows of the two that it may, where it held 1.25. A start replays about 11 segments on average, where it replayed 8 or 9, and no more than before at worst.
-Where the log ends a window, that has about 30% fewer events, so a row is merged about a fifth of a time more. The index keeps 40 bytes for each entry of an absent replica until the next flush. Light load and large states were not timed.
+Where the log ends a window, that has about a quarter fewer events, so a row is merged about a sixth of a time more. The index keeps 40 bytes for each entry of an absent replica until the next flush. Light load and large states were not timed.
 
 ## What stands in the way
 

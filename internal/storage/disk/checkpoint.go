@@ -25,7 +25,7 @@ const (
 	maxSegments = 4 * segmentsPerBuffer
 	// longSegments is the length at which a flush begins, if the memtable is not full before.
 	// Those between the two are what it is spread over.
-	longSegments = maxSegments - 5
+	longSegments = 3 * segmentsPerBuffer
 	// fewSegments takes its place on a disk whose room is all but gone.
 	fewSegments = segmentsPerBuffer
 	// brakeSegments is the length from which new entries wait for the checkpoint. Those between the

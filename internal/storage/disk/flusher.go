@@ -193,7 +193,7 @@ func (f *flusher) pace(bytes int64) *flushPace {
 		return nil
 	}
 	// If the log grew longer than it is kept, each flush would delete segments that must then be made anew.
-	from, logRoom := log.Written(), max(int64(log.Kept()-1-log.Length())*log.SegmentBytes, bytes/flushedPerLogged, 1)
+	from, logRoom := log.Written(), max(int64(log.Kept()-log.Length())*log.SegmentBytes, bytes/flushedPerLogged, 1)
 	due := func() float64 {
 		filled := float64(f.store.recent.Sizes().Active) / float64(f.window)
 		return max(filled/flushDue, float64(log.Written()-from)/float64(logRoom))
