@@ -29,7 +29,7 @@ The heap grows only once it is under 3.3 times what is live, and to no more than
 
 ## The answers
 
-Old is 44ae621b, and new is that with the first form of the change. 100 million shipments were stored, and 250,000 events a second offered, with a zone cut off for 90 s. All were served, and no answer was wrong.
+Old is 44ae621b, and new is b3d4074b, the first form of the change. 100 million shipments were stored, and 250,000 events a second offered, with a zone cut off for 90 s. All were served, and no answer was wrong.
 Before each run the first touch was timed again, and was as dear as on a new machine. Each cell has the first set of machines, and then the second. Latencies are of the median load.
 
 | | Old | New |
