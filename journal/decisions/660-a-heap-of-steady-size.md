@@ -68,6 +68,16 @@ Across those, allocating takes 10, and writing files 5, since the kernel's cache
 
 ## What it costs, and what is left
 
+One node of 4 GiB on three cores of a very busy machine, in three pairs. `GOGC=400` gives the old behaviour, which comes first in each cell. Rates and tails there were noise.
+
+| | Peak resident, MiB | A restart after SIGKILL, s | µs an event |
+| --- | --- | --- | --- |
+| Overloaded for 10 s | 782-850; 920-1,047 | 3.7-4.6; 2.8-3.8 | 116-133; 116-133 |
+| 500 events a second | 114-118; 132-138 | 0.4-0.6; 0.5-0.6 | 1,483-1,664; 1,507-1,704 |
+| States of 64 kB | 1,124-1,340; 906-1,506 | 1.5-1.9; 1.7-2.1 | 1,072-1,173; 861-1,157 |
+
+The script that once took a node past 2,048 MiB with huge pages peaked at 1,930 after ten minutes.
+
 - A young node collects more often until its heap has grown: 21 times in its first minute, against 15. A node under a short burst takes up to five times what is live, where it took only what it had allocated.
 - After a rest, Go's pages lie scattered, and the heap grows back into small pages.
 - Nodes under 1 GiB, other systems than Linux 5.14 or later, and nodes inside another program get no touching.
