@@ -4,16 +4,20 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/keelhaul/keelhaul/actor"
+	"github.com/keelhaul/keelhaul/examples/parcelwise/freight"
 	"github.com/keelhaul/keelhaul/internal/archive"
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/storage/objects"
 	"github.com/keelhaul/keelhaul/test/membucket"
+	"github.com/keelhaul/keelhaul/test/memcluster"
 	"github.com/keelhaul/keelhaul/test/must"
 )
 
@@ -78,6 +82,9 @@ func TestOldDisksStopAtTheirArchive(t *testing.T) {
 				if how == "with a standby" {
 					s.standby(1, 0, nil)
 				}
+				if how == "forked" { // without this word they would wait for the archive
+					s.want(http.StatusOK, "", http.MethodPost, settingsPath, "", `{"disks_never_restored": true}`)
+				}
 				s.charge(3 * time.Second)
 				time.Sleep(5 * time.Second)
 				copies, kept := s.copyDisks(), s.sent
@@ -119,6 +126,65 @@ func TestOldDisksStopAtTheirArchive(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRebootedDisksWaitForTheirArchive(t *testing.T) {
+	for _, how := range []string{"old", "old, and started twice", "current", "current, and the archive is stopped"} {
+		t.Run(how, func(t *testing.T) {
+			tell(t, nil, func(s *story) {
+				s.start()
+				s.charge(3 * time.Second)
+				time.Sleep(5 * time.Second)
+				old := strings.HasPrefix(how, "old")
+				copies := s.copyDisks()
+				s.charge(time.Second)
+				s.cut()
+				if s.killPrimary(); !old {
+					copies = s.copyDisks()
+				}
+				s.bucket.Set(membucket.Weather{Silent: true})
+				s.putBack(copies)
+				if how == "old, and started twice" {
+					s.killPrimary()
+					s.startPrimary()
+				}
+				s.wantNoHost(time.Minute)
+				s.wantClosed("has read the archive")
+				s.wantFinding("archive_unread", "archive stop")
+				if how == "current, and the archive is stopped" {
+					s.want(http.StatusOK, "", http.MethodPost, "/v1/archive/stop", "", "{}")
+				} else if s.bucket.Set(membucket.Weather{}); old {
+					s.wantNoHost(30 * time.Second)
+					s.wantClosed("its archive has turns")
+				} else {
+					time.Sleep(20 * time.Second)
+				}
+				if fences := s.fences(); old && fences > 0 {
+					s.t.Errorf("old disks have committed %v fences", fences)
+				} else if !old {
+					s.wantReady()
+					s.wantFees(s.sent)
+				}
+			})
+		})
+	}
+}
+
+func TestMachinesRebootInTurnWithoutTheirArchive(t *testing.T) {
+	tell(t, nil, func(s *story) {
+		s.start()
+		s.cut()
+		s.bucket.Set(membucket.Weather{Silent: true})
+		for _, n := range s.primaries() {
+			n.PowerOff()
+			n.Start()
+			time.Sleep(10 * time.Second)
+			s.charge(time.Second)
+		}
+		s.killPrimary()
+		s.startPrimary()
+		s.charge(time.Second)
+	})
 }
 
 // startCopy starts copies of the disks on a network of their own, which reaches a bucket.
@@ -196,7 +262,8 @@ func TestACopyForATestNeitherStopsNorOvertakesItsOriginal(t *testing.T) {
 }
 
 func TestAClusterThatRanOnOutlivesACopyThatTookItsArchive(t *testing.T) {
-	for name, frozen := range map[string]bool{"it ran on": false, "it was frozen meanwhile": true} {
+	for _, name := range []string{"it ran on", "its nodes were restarted in turn", "it was frozen meanwhile"} {
+		frozen := name == "it was frozen meanwhile"
 		t.Run(name, func(t *testing.T) {
 			tell(t, nil, func(s *story) {
 				s.start()
@@ -211,7 +278,13 @@ func TestAClusterThatRanOnOutlivesACopyThatTookItsArchive(t *testing.T) {
 				staging.killPrimary()
 				time.Sleep(time.Second)
 				last := must.Get(s.archive.Newest(s.t.Context()))
-				if frozen {
+				if name == "its nodes were restarted in turn" {
+					for _, n := range s.primaries() {
+						n.Kill()
+						n.Start()
+						time.Sleep(8 * time.Second)
+					}
+				} else if frozen {
 					for _, n := range s.primaries() {
 						s.Net.Freeze(ipOf(n))
 					}
@@ -231,6 +304,50 @@ func TestAClusterThatRanOnOutlivesACopyThatTookItsArchive(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The first nodes to return have the directory's majority, and not that of the one shard.
+func TestOldDisksStopThoughTheyWroteARecordWithoutTheirShard(t *testing.T) {
+	memcluster.Run(t, []actor.Definition{freight.Shipments, freight.Accounts}, func(t *testing.T, c *memcluster.Cluster) {
+		s := &story{Cluster: c, t: t, bucket: new(membucket.Bucket)}
+		s.archive = archive.In(s.bucket)
+		for range 5 {
+			c.Add().Config.OpenStore = func(string) (objects.Store, error) { return s.bucket.Remote(nil), nil }
+		}
+		c.Found(5, `"shards": 1`)
+		s.start()
+		s.cut()
+		var routes api.Routes
+		s.Must(json.Unmarshal([]byte(s.want(http.StatusOK, "", http.MethodGet, "/v1/cluster/routes", "", "")), &routes))
+		replicas := routes.Shards[0].Replicas
+		late := func(n *memcluster.Node) bool { return slices.Contains(replicas[:2], n.Config.Name) }
+		var copies []vfs.FS
+		for _, n := range s.Nodes {
+			copies = append(copies, n.CopyDisk())
+		}
+		s.charge(3 * time.Second)
+		s.cut()
+		for i, n := range s.Nodes {
+			n.PowerOff()
+			n.FS = copies[i]
+		}
+		last := must.Get(s.archive.Newest(t.Context()))
+		first := slices.DeleteFunc(slices.Clone(s.Nodes), late)
+		s.Nodes = append(first, slices.DeleteFunc(s.Nodes, func(n *memcluster.Node) bool { return !late(n) })...)
+		s.startPrimary()
+		for _, n := range first {
+			asked := *s
+			asked.Cluster = &memcluster.Cluster{HTTP: s.HTTP, Nodes: []*memcluster.Node{n}}
+			asked.ask(http.MethodPost, "/v1/cluster/vouch", "", "{}")
+		}
+		if time.Sleep(30 * time.Second); must.Get(s.archive.NewestNumber(t.Context())) == last.Number {
+			t.Fatal("they have written no record")
+		}
+		s.Nodes[3].Start()
+		s.Nodes[4].Start()
+		time.Sleep(30 * time.Second)
+		s.wantClosed("its archive has turns")
+	})
 }
 
 func TestDisksThatMissedTheStandbyStopAtItsSeal(t *testing.T) {
