@@ -43,7 +43,7 @@ type flusher struct {
 	giveWay  func()        // to the compactions that are under way
 }
 
-func (f *flusher) crowded(s memtable.Sizes) bool { return s.Unflushed >= f.window+f.window/4 }
+func (f *flusher) crowded(s memtable.Sizes) bool { return s.Unflushed >= f.window+f.window*3/4 }
 
 // pressed reports whether writes will soon have to wait for the flush.
 func (f *flusher) pressed() bool { return f.crowded(f.store.recent.Sizes()) }

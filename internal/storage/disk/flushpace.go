@@ -11,9 +11,9 @@ import (
 // At full speed a flush takes several processors and all of the device, at the same moment on every replica.
 // So it is spread over the writes that follow it, and is done when those have logged a quarter of what it has.
 const (
-	flushedPerLogged = 4
+	flushedPerLogged = 1
 	// idleFlushRate is how many bytes of rows it earns in a second besides, and flushCredit how many it begins with.
-	idleFlushRate, flushCredit = 16 << 20, 4 << 20
+	idleFlushRate, flushCredit = 1 << 20, 4 << 20
 
 	flushStep, flushRest = 64 << 10, 2 * time.Millisecond
 
