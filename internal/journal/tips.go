@@ -52,18 +52,15 @@ func (t *tips) reachesBackTo(serial uint64) bool { return serial > t.allAfter }
 
 // warm has the processor fetch the tips of some encoded turns. Fetched together, they take little longer than one.
 func (t *tips) warm(turns [][]byte) {
-	slots := t.young.slots
-	if len(slots) == 0 || len(turns) == 1 {
+	if len(turns) == 1 {
 		return
 	}
-	var places [warmedTogether]uint64
+	var hashes [warmedTogether]uint64
 	for i, turn := range turns {
 		_, address, _, _ := codec.CutField(turn, actorField)
-		places[i] = maphash.Bytes(t.seeds[0], address) & uint64(len(slots)-1)
+		hashes[i] = maphash.Bytes(t.seeds[0], address)
 	}
-	for _, place := range places[:len(turns)] {
-		t.warmed += slots[place].key[0]
-	}
+	t.warmed += t.young.warm(hashes[:len(turns)]) + t.old.warm(hashes[:len(turns)])
 }
 
 const warmedTogether = 32
@@ -108,6 +105,18 @@ func (t *tipTable) slot(k tipKey) *tipSlot {
 			return s
 		}
 	}
+}
+
+// warm reads where each search begins, and the cache line after that, into which many go on.
+func (t *tipTable) warm(hashes []uint64) (sum uint64) {
+	if len(t.slots) == 0 {
+		return 0
+	}
+	mask := uint64(len(t.slots) - 1)
+	for _, hash := range hashes {
+		sum += t.slots[hash&mask].key[0] + t.slots[(hash+2)&mask].key[0]
+	}
+	return sum
 }
 
 func (t *tipTable) get(k tipKey) (tip, bool) {
