@@ -28,6 +28,7 @@ type arena struct {
 	free   [classes]ref
 	next   ref // in the chunk that is being filled
 	left   int // bytes there
+	warmed int
 	grown  int // its size
 	size   *atomic.Int64
 }
@@ -54,11 +55,29 @@ func (a *arena) alloc(size int) ref {
 	}
 	if a.left < size {
 		a.grown = min(max(2*a.grown, firstChunk, size), fullChunk)
-		a.next, a.left = a.addChunk(a.grown), a.grown
+		a.next, a.left, a.warmed = a.addChunk(a.grown), a.grown, a.grown
 	}
 	r := a.next
 	a.next, a.left = r+ref(size/grain), a.left-size
 	return r
+}
+
+func (a *arena) warm(size int) (sum uint32) {
+	if a.left == 0 {
+		return 0
+	}
+	rest := a.at(a.next)
+	a.warmed = min(a.warmed, a.left)
+	from := a.left - a.warmed
+	if from > 4096 {
+		return 0
+	}
+	to := min(from+size+8, len(rest))
+	for i := from; i < to; i += 64 {
+		sum += uint32(rest[i])
+	}
+	a.warmed = a.left - to
+	return sum
 }
 
 func (a *arena) addChunk(size int) (r ref) {

@@ -3,6 +3,7 @@ package memtable
 import (
 	"hash/maphash"
 	"iter"
+	"os"
 	"sync/atomic"
 )
 
@@ -16,6 +17,8 @@ type hashIndex struct {
 }
 
 const firstSlots, slotSize = 16, 8
+
+var variant = os.Getenv("V")
 
 // hashSeed keeps clients from choosing keys that collide. Nothing but speed depends on it.
 var hashSeed = maphash.MakeSeed()
@@ -65,6 +68,10 @@ func (h *hashIndex) add(hash uint32, id rowID) (grown int) {
 		}
 		h.slots.Store(&larger)
 		slots, grown = larger, (len(larger)-len(slots))*slotSize
+	}
+	if variant == "2" {
+		*vacancy(slots, hash) = uint64(hash)<<32 | uint64(id)
+		return grown
 	}
 	atomic.StoreUint64(vacancy(slots, hash), uint64(hash)<<32|uint64(id))
 	return grown

@@ -42,6 +42,12 @@ func (a *lookahead) warm() {
 			sum += uint32(slots[homeOf(w.hash, slots)])
 		}
 	}
+	if variant == "1" {
+		for i := range a.writes {
+			w := &a.writes[i]
+			sum += w.stripe.warm(versionHeader + len(w.Key) + len(w.Value))
+		}
+	}
 	type replaced struct {
 		rows *partRows
 		id   rowID
