@@ -113,7 +113,7 @@ func (g *guard) open(verb, path string, c vfs.DiskWriteCategory, open func() (vf
 	g.change(verb, path, func() error {
 		f, err := open()
 		if err == nil {
-			file = f
+			file = tracedFile{f, verb + path[strings.LastIndex(path, "/")+1:][max(0, len(g.PathBase(path))-4):] + ":" + string(c)}
 		}
 		return err
 	})
@@ -207,6 +207,9 @@ func (g *guard) Link(old, path string) (err error) {
 }
 
 func (g *guard) Remove(path string) (err error) {
+	if i, err := g.FS.Stat(path); err == nil {
+		trace("removed", int(i.Size()))
+	}
 	g.change("remove", path, func() error { err = g.FS.Remove(path); return nil })
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
