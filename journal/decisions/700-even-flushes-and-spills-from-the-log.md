@@ -43,7 +43,7 @@ In these runs a flush began at 12 segments and ended at 19.
 | The longest wait, s | 10.4, 2.3, 6.1 | 1.5, 5.3, 11.7 |
 
 **The longer log was a mistake.** Its new segments were filled with zeros just as the zone was lost, which cost more bytes than the change had saved. So the log has its old bound again, and a flush is spread over four segments, not seven.
-That form has not run on the quiet machine.
+That form has not run on the quiet machine. By reckoning its peak is about 250 MB a second.
 
 ## What failed
 

@@ -29,7 +29,7 @@ Compression, both ways, is about 5% in a deep store, and saves about a quarter o
 
 ## What failed
 
-Each ran on some nodes of one cluster, beside the old code, with a profile of each node.
+Each ran on some nodes of one cluster, beside the old code, with a profile of each node. The code is in the history.
 
 | Trial | Time in the memtable's writes, or the machine: old; new |
 | --- | --- |
