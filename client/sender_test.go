@@ -170,6 +170,26 @@ func TestRetriesFollowTheirShardToANewHost(t *testing.T) {
 	}
 }
 
+// Only a time-out that a chain has to itself says that its actor is slow.
+func TestTimeOutOfALoneMessageIsTheHosts(t *testing.T) {
+	late, stuck := &api.Error{Code: api.CodeUnavailable}, &api.Error{Code: api.CodeUnavailable, ActorOnly: true}
+	for lone, want := range map[error]bool{late: true, stuck: false, nil: false} {
+		p := newPlayer()
+		p.queue("busy", 1, 3, false)
+		p.queue("lone", 1, 1, false)
+		b, _ := p.next(time.Unix(0, 0))
+		outcomes := make([]outcome, len(b.calls))
+		for i, k := range b.calls {
+			if outcomes[i].err = late; k.Key == "lone" {
+				outcomes[i].err = lone
+			}
+		}
+		if got := b.failsWithoutChain(outcomes); got != want {
+			t.Errorf("beside a lone message that got %v, the host is blamed: %v", lone, got)
+		}
+	}
+}
+
 // player does a dispatcher's part. Whatever the answer, it settles a batch's messages.
 type player struct {
 	*sender

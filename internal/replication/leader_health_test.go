@@ -118,6 +118,25 @@ func TestFollowersWithSlowDisksAreNotHandedTheShard(t *testing.T) {
 	})
 }
 
+// A hand-over would stop the shard for several of the slow syncs, and leave its commits as slow as they were.
+func TestSlowDiskKeepsItsShardWhileEveryQuorumNeedsIt(t *testing.T) {
+	inWorld(t, three, func(t *testing.T, w *world) {
+		lead := w.Prefer(w.Nodes[0], rig.Shard)
+		w.Nodes[2].Crash()
+		w.Nodes[0].DelaySyncs(300 * time.Millisecond)
+		defer w.Nodes[0].DelaySyncs(0)
+		defer w.keepProposing()()
+		time.Sleep(3 * time.Second)
+		w.Favour(w.Nodes[1])
+		time.Sleep(10 * time.Second)
+		if lead.Over() {
+			t.Fatal("the leader gave the shard up")
+		}
+		w.Nodes[2].Restart()
+		w.Leader(rig.Shard, w.Nodes[1])
+	})
+}
+
 // While it is being found or copied to, a replica answers but acknowledges nothing.
 // It was away, not slow, and need not prove itself for ten seconds when it is back.
 func TestReplicaThatWasAwayIsNotTakenForSlow(t *testing.T) {
