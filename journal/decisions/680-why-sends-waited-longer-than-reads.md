@@ -4,7 +4,7 @@
 
 ## The bound
 
-We suspected a busy actor's chain. In the Go client, and so in the connector, **that was wrong.** We stopped one node of three at random, and printed each answer.
+We suspected a busy actor's chain. In the Go client, and so in the connector, **that is wrong for a host that pauses.** [681](681-slow-commits-that-drew-sends-out.md) has slow commits, where it is right. We stopped one node of three at random, and printed each answer.
 The busy lines could have had 1,024 calls in flight. It was the host's window that closed, on all its actors alike. Reads have no window.
 
 | Second | The batch: sends; ms | Its wait in the queue, ms | The window then | Calls in the client |
@@ -54,6 +54,9 @@ In `client/testdata/heal`, 2 raised far clients' goodput from 66-73% to 71-77%, 
 | After | 0.7 | 1.7 | 1.5 | 1.7 | **5.9** |
 
 A lone message of over a third of a second may be all turn, so a chain does not grow from that. The cost is that an actor which turns slow, to 150 ms a turn, now holds up its batch for 470 ms now and then, and not 170.
+
+**1 to 3 together,** on real nodes as below, with old and new side by side in 16 pairs at 12,000 a second. The mean p99 fell from 0.77 to 0.66 s, and the mean longest wait from 1.32 to 1.16.
+**That is a small gain:** the new code's longest wait was worse in 7 of the 16, by up to 0.4 s, and better by up to 0.8 in the others.
 
 ## What failed
 
