@@ -65,6 +65,7 @@ func (d *dispatcher) request(ctx context.Context, s *sender, b *batch, n *node, 
 	d.followRoutes()
 	f.failed = len(failing)
 	s.done(b, f, now)
+	debugAnswer(n, s, b, f, took)
 	d.stir(s)
 	d.wake(lines...)
 }

@@ -124,10 +124,14 @@ func (q *Queue) Wait(ctx context.Context, t Task) (waited time.Duration, refusal
 		defer cancel()
 	}
 	began, started, queued := time.Now(), make(chan *api.Error, 1), t
-	queued.Start = func(_ time.Duration, refusal *api.Error) { started <- refusal }
+	var told time.Duration
+	queued.Start = func(w time.Duration, refusal *api.Error) { told = w; started <- refusal }
 	q.add(&queued)
 	select {
 	case refusal = <-started:
+		if KRan {
+			return told, refusal
+		}
 	case <-ctx.Done():
 		q.noteWait(t.Class, time.Since(began), time.Now())
 		refusal = q.outOfTime()
@@ -244,8 +248,9 @@ func (q *Queue) release(r round) (started int, again, closed bool) {
 			break
 		}
 		closed, q.releasing = q.closed, true
+		ran := s.ran
 		q.mu.Unlock()
-		started += q.start(tasks, refused, closed)
+		started += q.start(tasks, refused, closed, ran)
 		q.mu.Lock()
 		q.releasing, tasks, refused = false, tasks[:0], nil
 	}
@@ -256,7 +261,7 @@ func (q *Queue) release(r round) (started int, again, closed bool) {
 	return started, s.needsRound() || q.closed, q.closed && s.waiting == [classes]int{}
 }
 
-func (q *Queue) start(tasks, refused []*Task, closed bool) (started int) {
+func (q *Queue) start(tasks, refused []*Task, closed bool, ran time.Duration) (started int) {
 	now := time.Now()
 	end := func(t *Task, refusal *api.Error) {
 		waited := now.Sub(t.queued)
@@ -266,6 +271,9 @@ func (q *Queue) start(tasks, refused []*Task, closed bool) (started int) {
 			refusal = q.outOfTime()
 		}
 		q.Refused(refusal)
+		if KRan {
+			waited = min(waited, ran-t.queuedRan)
+		}
 		t.Start(waited, refusal)
 	}
 	for _, t := range tasks {
