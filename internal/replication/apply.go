@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"github.com/keelhaul/keelhaul/internal/base/zztrace"
 	"context"
 	"errors"
 	"fmt"
@@ -113,6 +114,7 @@ func (g *group) apply(e *raftpb.Entry) error {
 	if o := g.store.Observer; o != nil {
 		o.Applied(GroupID{g.shard, g.epoch}, e)
 	}
+	zztrace.Mark('Y', uint64(g.shard), e.GetIndex(), 0)
 	db := g.store.Disk.DB
 	tx := Tx{Read: db, Write: db.NewBatch(), Descriptor: &g.desc, Meta: g.applied.Meta, Cache: g.cache, CacheBytes: g.store.groups.share(g.store.CacheBytes)}
 	tx.Opening, tx.room.memory = g.opening, g.store.memory
@@ -148,6 +150,7 @@ func (g *group) apply(e *raftpb.Entry) error {
 		}
 	}
 	if done := g.reach(mark, eff.adopt); done != nil {
+		zztrace.Mark('D', uint64(g.shard), e.GetIndex(), 0)
 		done(eff.result, nil)
 	}
 	return nil

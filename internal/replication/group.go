@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"github.com/keelhaul/keelhaul/internal/base/zztrace"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -345,6 +346,9 @@ func (g *group) hardState() *pb.HardState {
 
 // stored runs once a write is in the store, perhaps not yet synced.
 func (g *group) stored(w write) {
+	for _, e := range w.entries {
+		zztrace.Mark('B', uint64(g.shard), e.GetIndex(), 0)
+	}
 	g.mu.Lock()
 	g.entries.unstored -= len(w.entries)
 	g.mu.Unlock()
@@ -412,6 +416,13 @@ func (g *group) receive(from ident.Node, w *pb.Message) {
 	p := g.peer(w.From, from)
 	if p.node != from {
 		return
+	}
+	if w.Type == int32(raftpb.MsgApp) {
+		for _, e := range w.Entries {
+			zztrace.Mark('R', uint64(g.shard), e.Index, uint64(from))
+		}
+	} else if w.Type == int32(raftpb.MsgAppResp) {
+		zztrace.Mark('K', uint64(g.shard), w.Index, uint64(from))
 	}
 	p.reached = g.store.now()
 	switch {

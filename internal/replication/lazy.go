@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"github.com/keelhaul/keelhaul/internal/base/zztrace"
 	"slices"
 	"sync"
 
@@ -56,6 +57,9 @@ func (l *lazyAppliers) wake() {
 // handToApplier takes entries that Raft says are committed.
 func (g *group) handToApplier(m *raftpb.Message) {
 	bytes := sizeOf(m.Entries)
+	for _, e := range m.Entries {
+		zztrace.Mark('C', uint64(g.shard), e.GetIndex(), 0)
+	}
 	g.toApply = append(g.toApply, m)
 	g.applying += bytes
 	if g.mayApplyLater(m.Entries) {

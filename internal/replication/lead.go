@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"github.com/keelhaul/keelhaul/internal/base/zztrace"
 	"context"
 	"errors"
 	"time"
@@ -148,6 +149,7 @@ func (l *Lead) propose(c *pb.Command, done func(any, error)) {
 	}
 	ran := l.do(func() {
 		g := l.g
+		zztrace.Mark('P', uint64(g.shard), g.entries.last+1, 0)
 		l.proposals = append(l.proposals, proposal{index: g.entries.last + 1, at: time.Now(), done: done})
 		if g.raft.Propose(data) != nil {
 			g.endLead()

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"github.com/keelhaul/keelhaul/internal/base/zztrace"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -43,6 +44,7 @@ type commitScheduler struct {
 // newCommitScheduler takes what wakes the writer for the writes that it holds.
 func newCommitScheduler(write func(), cork *transport.Cork, now func() time.Time, busyRate int) *commitScheduler {
 	start := func() {
+		zztrace.Mark('F', 0, 0, 0)
 		write()
 		cork.Flush() // last, since Go runs first what it woke last, and the followers have farther to go
 	}
@@ -83,6 +85,7 @@ func (c *commitScheduler) join(propose func()) {
 
 func (c *commitScheduler) run() {
 	c.mu.Lock()
+	zztrace.Mark('T', uint64(c.period.Load()), 0, 0)
 	due := c.waiting
 	c.waiting = make([]func(), 0, len(due))
 	c.gathering.Store(false)

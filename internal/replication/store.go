@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"github.com/keelhaul/keelhaul/internal/base/zztrace"
 	"cmp"
 	"context"
 	"math"
@@ -155,6 +156,7 @@ func New(c Config) *Store {
 		busyPeers:  busyPeers{},
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
+	zztrace.Self = uint64(s.self)
 	s.clock.advance()
 	s.Peers = newPeerGate(c, &s.clock)
 	s.room = copyRoom{disk: c.Disk, log: c.Env.Log}

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"github.com/keelhaul/keelhaul/internal/base/zztrace"
 	"cmp"
 	"slices"
 	"sync"
@@ -196,6 +197,9 @@ func (w *writer) acknowledgeLoop() {
 			if !r.sync.Synced() {
 				w.cork.Flush()
 			}
+			if !r.sync.Synced() {
+				zztrace.Mark('S', 0, 0, 0)
+			}
 			// What a failed sync left on the disk is unknowable. Acknowledge nothing more.
 			failure = cmp.Or(failure, r.sync.Wait())
 		}
@@ -214,6 +218,9 @@ func (w *writer) acknowledgeLoop() {
 
 func (wr *write) acknowledge() {
 	g := wr.g
+	for _, e := range wr.entries {
+		zztrace.Mark('A', uint64(g.shard), e.GetIndex(), 0)
+	}
 	g.writing--
 	g.written++
 	g.syncedTerm = max(g.syncedTerm, wr.hard.GetTerm())

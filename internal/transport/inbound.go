@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"github.com/keelhaul/keelhaul/internal/base/zztrace"
 	"context"
 	"slices"
 	"sync"
@@ -212,6 +213,9 @@ func (in *inbound) write(ctx context.Context) {
 		in.mu.Lock()
 		b := in.queue.take()
 		in.mu.Unlock()
+		if in.t.peer(in.from).shared.Load() == in {
+			zztrace.Mark('W', uint64(in.from), 0, 0)
+		}
 		if b.flush(in, in.t.metrics) != nil {
 			in.close()
 			return

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"github.com/keelhaul/keelhaul/internal/base/zztrace"
 	"context"
 	"errors"
 	"fmt"
@@ -262,6 +263,9 @@ func (o *outbound) write(ctx context.Context, c *conn) error {
 		b := o.queue.take()
 		o.written = o.calls.lastID
 		o.mu.Unlock()
+		if b.frames > 0 && o.purpose == forPosts {
+			zztrace.Mark('W', uint64(o.peer.id), 0, 0)
+		}
 		if err := b.flush(c, o.t.metrics); err != nil {
 			return err
 		}
