@@ -1,6 +1,7 @@
 package journal
 
 import (
+	"github.com/keelhaul/keelhaul/internal/base/zztrace"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/replication"
@@ -24,6 +25,8 @@ const (
 	// Turns this close came together, as in a client's batch, and more may well follow.
 	together = 100 * time.Microsecond
 )
+
+var kPipe = zztrace.Knob("PIPE")
 
 // tempo tells a busy shard from a quiet one.
 type tempo struct {
@@ -80,7 +83,16 @@ func (s *Appender) mayPropose() bool {
 func (s *Appender) round() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if underWay := len(s.opened) - len(s.waiting); len(s.waiting) == 1 && s.waiting[0].bytes < thickEntry {
+	if underWay := len(s.opened) - len(s.waiting); kPipe && len(s.waiting) > 0 {
+		now := time.Now()
+		if underWay >= roundsUnderWay && now.Sub(s.opened[underWay]) < now.Sub(s.opened[0])/6 {
+			s.Log.(Rounds).AtNextRound(s.round)
+			return
+		}
+		if len(s.waiting) == 1 {
+			s.proposeFirst()
+		}
+	} else if underWay := len(s.opened) - len(s.waiting); len(s.waiting) == 1 && s.waiting[0].bytes < thickEntry {
 		if underWay >= roundsUnderWay {
 			s.Log.(Rounds).AtNextRound(s.round)
 			return
