@@ -411,6 +411,9 @@ func (s *sender) done(b *batch, f feedback, now time.Time) {
 	if f.refused && os.Getenv("FORGIVE") != "" {
 		f.refused = false
 	}
+	if f.refused && os.Getenv("STALL") != "" && now.Sub(b.left)-f.waited-s.trip > 2*window.Target {
+		f.refused = false
+	}
 	if f.refused {
 		f.waited = max(f.waited, 2*window.Target)
 	}
