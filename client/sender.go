@@ -1,9 +1,9 @@
 package client
 
 import (
+	"github.com/keelhaul/keelhaul/internal/base/zztrace"
 	"cmp"
 	"math"
-	"os"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -89,7 +89,7 @@ type sender struct {
 	alarm                   time.Time    // for which the Client has set a timer
 }
 
-func newSender() *sender { return &sender{window: window.New(kFirst)} }
+func newSender() *sender { return &sender{window: window.New(firstWindow)} }
 
 // batch is the calls of one request.
 type batch struct {
@@ -270,6 +270,12 @@ func (s *sender) takeFresh(b *batch, room int, now time.Time) (again time.Time) 
 func (s *sender) linger(room int, now time.Time) (until time.Time) {
 	rounds := max(s.requests/eagerRequests, 1)
 	eager, linger := eagerRequests, max(time.Duration(rounds)*minLinger, s.waited)
+	if zztrace.On('c') {
+		eager, linger = 2, max(time.Duration(max(s.requests/2, 1))*minLinger, s.waited)
+	}
+	if zztrace.On('C') {
+		linger = max(linger/2, s.waited)
+	}
 	if s.waited > window.Target/2 {
 		eager = 1
 	}
@@ -410,12 +416,6 @@ func (s *sender) done(b *batch, f feedback, now time.Time) {
 	default:
 		s.noteTrip(trip, now)
 	}
-	if f.refused && os.Getenv("FORGIVE") != "" {
-		f.refused = false
-	}
-	if f.refused && os.Getenv("STALL") != "" && now.Sub(b.left)-f.waited-s.trip > 2*window.Target {
-		f.refused = false
-	}
 	if f.refused {
 		f.waited = max(f.waited, 2*window.Target)
 	}
@@ -437,9 +437,6 @@ func (s *sender) done(b *batch, f feedback, now time.Time) {
 func (s *sender) cautious(waited time.Duration, now time.Time) time.Duration {
 	if waited > window.Target {
 		s.jammed = now
-	}
-	if os.Getenv("NOCAUTION") != "" {
-		return waited
 	}
 	left := max(caution-now.Sub(s.jammed), 0)
 	return max(waited, window.Target*left/caution)

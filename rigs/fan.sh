@@ -22,6 +22,12 @@ done
 snap() { for k in ${!urls[@]}; do curl -sk --noproxy '*' -H "Authorization: Bearer $(cat $KEELHAUL_TOKEN_FILE)" "${urls[k]}/metrics?steps=true"; done >$dir/$1
  for p in ${nodes[@]}; do awk '{print "cpu", ($14+$15)*10000}' /proc/$p/stat; cat /proc/$p/task/*/status | awk '/^voluntary_ctxt/{n+=$2} END{print "switches", n}'; awk '/^sysc/{print $1, $2}' /proc/$p/io; done >>$dir/$1; echo "now $(date +%s.%N)" >>$dir/$1; }
 sleep $(python3 -c "import time; print(max(0, $start + 3 - time.time()))"); snap before; touch $dir/go
+[ -n "$VARIANTS" ] && python3 -c "
+import sys, time, glob
+for _ in range($secs):
+    time.sleep(1 - time.time() % 1)
+    print(int(time.time()), sum(sum(map(int, open(f'/proc/{p}/stat').read().split()[13:15])) for p in sys.argv[1:]), flush=True)
+" ${nodes[@]} >$dir/cpu &
 if [ -n "$PERF" ]; then perf record -q -F 1500 -g -o $PERF -p $(IFS=,; echo "${nodes[*]}") -- sleep $secs; else sleep $secs; fi
 snap after; [ -n "$KEEP" ] && cp $dir/before $dir/after $dir/*.log $KEEP
 wait ${running[@]}
@@ -42,5 +48,16 @@ per = " ".join(f"{n} {delta(p)/ev:.2f}" for n, p in [("req", "^keelhaul_http_req
 steps = "/".join(f"{1000*delta(f'send_step_seconds_sum.*{s}')/max(delta(f'send_step_seconds_count.*{s}'),1):.1f}" for s in "admission lane turn proposal replication apply answer".split())
 sec = lambda q: st.median(s["latency"][q] for r in rs for s in r["timeline"][1:-1])
 print(f"{sys.argv[3]} {delta('^cpu')/ev:.0f}us p50 {sec('p50_ms'):.1f} p99 {sec('p99_ms'):.1f} {per} [{steps}] bad {sum(r['wrong'] + r['counts']['unsent'] for r in rs)}")
+import os
+names = os.environ.get("VARIANTS", "").split()
+if names:
+    ticks = [tuple(map(int, l.split())) for l in open(d + "/cpu")]
+    by = collections.defaultdict(list)
+    for (t, x), (_, y) in zip(ticks, ticks[1:]):
+        ss = [s["latency"] for r in rs for s in r["timeline"] if s["second"] + r["start_ms"] // 1000 == t]
+        if ss: by[names[t % len(names)]].append(((y - x) * 10000 / rate, st.median(s["p50_ms"] for s in ss), st.median(s["p99_ms"] for s in ss)))
+    for n in dict.fromkeys(names):
+        if by[n]: print(f" {n}:", *(f"{st.median(v):.1f}" for v in zip(*by[n])), end=";")
+    print()
 P
 [ -z "$HOPS" ] || python3 $(dirname $0)/hops.py $dir

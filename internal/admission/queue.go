@@ -124,14 +124,10 @@ func (q *Queue) Wait(ctx context.Context, t Task) (waited time.Duration, refusal
 		defer cancel()
 	}
 	began, started, queued := time.Now(), make(chan *api.Error, 1), t
-	var told time.Duration
-	queued.Start = func(w time.Duration, refusal *api.Error) { told = w; started <- refusal }
+	queued.Start = func(_ time.Duration, refusal *api.Error) { started <- refusal }
 	q.add(&queued)
 	select {
 	case refusal = <-started:
-		if KRan {
-			return told, refusal
-		}
 	case <-ctx.Done():
 		q.noteWait(t.Class, time.Since(began), time.Now())
 		refusal = q.outOfTime()

@@ -140,7 +140,7 @@ type round struct {
 
 // endRound gives the next round its credit, and returns the tasks that have waited too long.
 func (s *scheduler) endRound(r round) (refused []*Task) {
-	if r.debt == 0 && (s.limited || r.busy > roundTarget) && !(KQuantum && r.busy > longRound) {
+	if r.debt == 0 && (s.limited || r.busy > roundTarget) {
 		// A quarter of the way to what would have met the target, so that one pause changes little.
 		ratio := min(max(float64(roundTarget)/float64(max(r.busy, 1)), 0.5), 2)
 		s.quantum = min(max(s.quantum*(3+ratio)/4, minQuantum), float64(maxQuantumPerCore*s.cores))
@@ -153,13 +153,13 @@ func (s *scheduler) endRound(r round) (refused []*Task) {
 		s.credit = s.quantum
 	}
 	s.limited, s.spare = false, smallCost
-	s.ran += min(r.elapsed, KRound)
+	s.ran += min(r.elapsed, longRound)
 	s.noteFloods()
 
 	for class := range Background {
 		s.foreground[class].expire(
 			func(t *Task) bool {
-				return t.expired(r.now) || class == Client && (!KWait && r.now.Sub(t.queued) >= MaxWait || KWait && s.ran-t.queuedRan >= MaxWait*3/4)
+				return t.expired(r.now) || class == Client && r.now.Sub(t.queued) >= MaxWait
 			},
 			func(t *Task) { s.waiting[class], refused = s.waiting[class]-1, append(refused, t) })
 	}

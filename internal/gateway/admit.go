@@ -18,13 +18,9 @@ func (g *Gateway) admit(x *exchange, bytes int) *api.Error {
 	x.admitted = true
 	now := time.Now()
 	var refusal *api.Error
-	share := time.Duration(2)
-	if admission.KWait {
-		share = 1
-	}
 	x.waited, refusal = g.Queue.Wait(context.Background(), admission.Task{
 		Flow: admission.Flow{Class: admission.Client, Node: g.Self, Caller: x.caller},
-		Cost: admission.CostOf(bytes), Unparsed: true, Deadline: now.Add(x.work.Sub(now) / share),
+		Cost: admission.CostOf(bytes), Unparsed: true, Deadline: now.Add(x.work.Sub(now) / 2),
 	})
 	return refusal
 }

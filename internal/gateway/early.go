@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"github.com/keelhaul/keelhaul/internal/base/zztrace"
 	"encoding/binary"
 	"net/http"
 	"time"
@@ -40,7 +41,11 @@ func (e *earlyAcks) note(place int, r *api.Result, missing int) {
 	}
 	if !e.halved && len(e.ready) >= missing {
 		e.halved = true
-		e.due.Reset(min(earlySoon+r.Waited/2, earlyAtLast))
+		soon := earlySoon
+		if zztrace.On('e') {
+			soon = time.Millisecond
+		}
+		e.due.Reset(min(soon+r.Waited/2, earlyAtLast))
 	}
 }
 

@@ -1,7 +1,6 @@
 package journal
 
 import (
-	"github.com/keelhaul/keelhaul/internal/base/zztrace"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/replication"
@@ -25,8 +24,6 @@ const (
 	// Turns this close came together, as in a client's batch, and more may well follow.
 	together = 100 * time.Microsecond
 )
-
-var kPipe = zztrace.Knob("PIPE")
 
 // tempo tells a busy shard from a quiet one.
 type tempo struct {

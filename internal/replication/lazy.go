@@ -4,6 +4,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/zztrace"
 	"slices"
 	"sync"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -39,7 +40,11 @@ func (l *lazyAppliers) add(q *admission.Queue, applier chan struct{}, bytes int)
 	}
 	for l.bytes += bytes; l.bytes >= lazyBytes && len(l.asleep) > 0; l.bytes -= lazyBytes {
 		next := l.asleep[0]
-		q.Later(func() { wake.Up(next) })
+		if zztrace.On('l') {
+			time.AfterFunc(3*time.Millisecond, func() { q.Later(func() { wake.Up(next) }) })
+		} else {
+			q.Later(func() { wake.Up(next) })
+		}
 		l.asleep = slices.Delete(l.asleep, 0, 1)
 	}
 	l.bytes %= lazyBytes

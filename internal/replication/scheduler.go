@@ -45,7 +45,11 @@ type commitScheduler struct {
 func newCommitScheduler(write func(), cork *transport.Cork, now func() time.Time, busyRate int) *commitScheduler {
 	start := func() {
 		zztrace.Mark('F', 0, 0, 0)
-		write()
+		if zztrace.On('o') {
+			time.AfterFunc(1500*time.Microsecond, write)
+		} else {
+			write()
+		}
 		cork.Flush() // last, since Go runs first what it woke last, and the followers have farther to go
 	}
 	return &commitScheduler{pacer: pacer{start: start}, cork: cork, now: now, busyRate: float64(busyRate)}
@@ -76,7 +80,17 @@ func (c *commitScheduler) join(propose func()) {
 		return
 	}
 	period := uint64(max(c.period.Load(), int64(shortestRound)))
-	if wait := time.Duration(period - uint64(c.now().UnixNano())%period); c.timer == nil {
+	var phase uint64
+	if zztrace.On('4') {
+		period = min(period, uint64(4*time.Millisecond))
+	}
+	if zztrace.On('2') {
+		period = min(period, uint64(2*time.Millisecond))
+	}
+	if zztrace.On('u') {
+		phase = zztrace.Self >> 8
+	}
+	if wait := time.Duration(period - (uint64(c.now().UnixNano())+phase)%period); c.timer == nil {
 		c.timer = time.AfterFunc(wait, c.run)
 	} else {
 		c.timer.Reset(wait)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -61,6 +62,7 @@ type writer struct {
 	unsynced chan writeBatch // from the first stage to the second
 	cork     *transport.Cork // on what one sync releases
 
+	period func() time.Duration
 	mu    sync.Mutex
 	queue []write
 	heard atomic.Bool // some of them came from a peer
@@ -77,6 +79,7 @@ func startWriter(s *Store) *writer {
 		disk: s.Disk, wake: make(chan struct{}, 1), quit: make(chan struct{}), done: make(chan struct{}),
 		unsynced: make(chan writeBatch, maxUnsynced), cork: s.Transport.NewCork(),
 	}
+	w.period = func() time.Duration { return s.scheduler.round() }
 	go w.writeLoop()
 	go w.acknowledgeLoop()
 	return w
@@ -137,6 +140,15 @@ func (w *writer) writeLoop() {
 		case <-w.wake:
 		case <-w.quit:
 			return
+		}
+		if p := w.period(); p > 0 && (zztrace.On('s') || zztrace.On('S')) {
+			until := p * 3 / 16
+			if zztrace.On('S') {
+				until = p * 5 / 16
+			}
+			if into := time.Duration(time.Now().UnixNano()) % p; into < until {
+				w.awaitPeers(until - into)
+			}
 		}
 		r, err := w.begin()
 		if err != nil {
@@ -264,3 +276,5 @@ func (wr *write) stage(b *disk.Batch) {
 		b.Purge(disk.EntrySpan(shard))
 	}
 }
+
+func (w *writer) awaitPeers(d time.Duration) { time.Sleep(d) }

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"github.com/keelhaul/keelhaul/internal/base/zztrace"
 	"slices"
 	"sync"
 
@@ -35,6 +36,19 @@ func (c *Cork) Post(to ident.Node, k Kind, payload []byte) bool {
 func (c *Cork) Flush() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if zztrace.On('d') {
+		peers := slices.Clone(c.peers)
+		c.peers = c.peers[:0]
+		go func() {
+			for _, p := range peers {
+				if in := p.shared.Load(); in != nil {
+					in.writeNow()
+				}
+				p.posts.writeNow()
+			}
+		}()
+		return
+	}
 	for _, p := range c.peers {
 		if in := p.shared.Load(); in != nil {
 			in.uncork()
@@ -54,4 +68,29 @@ func (o *outbound) uncork() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.queue.signal(o.queued)
+}
+
+func (in *inbound) writeNow() {
+	if !in.writing.TryLock() {
+		in.uncork()
+		return
+	}
+	defer in.writing.Unlock()
+	in.mu.Lock()
+	b := in.queue.take()
+	in.mu.Unlock()
+	_ = b.flush(in, in.t.metrics)
+}
+
+func (o *outbound) writeNow() {
+	c := o.current.Load()
+	if c == nil || !o.writing.TryLock() {
+		o.uncork()
+		return
+	}
+	defer o.writing.Unlock()
+	o.mu.Lock()
+	b := o.queue.take()
+	o.mu.Unlock()
+	_ = b.flush(c, o.t.metrics)
 }

@@ -41,6 +41,7 @@ type inbound struct {
 	sincePong int
 	lastPong  time.Time
 
+	writing sync.Mutex
 	mu        sync.Mutex
 	queue     batch
 	closed    bool
@@ -210,13 +211,16 @@ func (in *inbound) write(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
+		in.writing.Lock()
 		in.mu.Lock()
 		b := in.queue.take()
 		in.mu.Unlock()
 		if in.t.peer(in.from).shared.Load() == in {
 			zztrace.Mark('W', uint64(in.from), 0, 0)
 		}
-		if b.flush(in, in.t.metrics) != nil {
+		err := b.flush(in, in.t.metrics)
+		in.writing.Unlock()
+		if err != nil {
 			in.close()
 			return
 		}

@@ -42,6 +42,8 @@ type outbound struct {
 	queued  chan struct{} // to the writer
 	revived chan struct{} // cuts short the wait between dials
 
+	writing sync.Mutex
+	current atomic.Pointer[conn]
 	mu      sync.Mutex
 	running bool  // the goroutine is
 	wanted  bool  // send was called since the goroutine last looked
@@ -258,7 +260,10 @@ func (o *outbound) use(c *conn, directs uint64) error {
 func (o *outbound) write(ctx context.Context, c *conn) error {
 	idle := time.NewTicker(idlePeriod)
 	defer idle.Stop()
+	o.current.Store(c)
+	defer o.current.Store(nil)
 	for ctx.Err() == nil {
+		o.writing.Lock()
 		o.mu.Lock()
 		b := o.queue.take()
 		o.written = o.calls.lastID
@@ -266,7 +271,9 @@ func (o *outbound) write(ctx context.Context, c *conn) error {
 		if b.frames > 0 && o.purpose == forPosts {
 			zztrace.Mark('W', uint64(o.peer.id), 0, 0)
 		}
-		if err := b.flush(c, o.t.metrics); err != nil {
+		err := b.flush(c, o.t.metrics)
+		o.writing.Unlock()
+		if err != nil {
 			return err
 		}
 		select {

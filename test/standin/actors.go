@@ -62,13 +62,6 @@ func (c *Cluster) at(when time.Time, f func()) *time.Timer {
 func (c *Cluster) outlastRequests() { time.Sleep(2 * api.DefaultTimeout) }
 
 func (n *node) Send(sends []*api.Send, deadline time.Time, done func(int, api.Result)) {
-	n.mu.Lock()
-	admit := n.script.Admit
-	n.mu.Unlock()
-	if admit != nil {
-		admit(sends, func(s *api.Send, done func(api.Result)) { n.send(s, deadline, done) }, done)
-		return
-	}
 	for i, s := range sends {
 		if s != nil {
 			n.send(s, deadline, func(r api.Result) { done(i, r) })

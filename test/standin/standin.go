@@ -35,7 +35,6 @@ const (
 type Script struct {
 	// Request may answer a request itself, and then returns true.
 	Request func(node int, w http.ResponseWriter, r *http.Request) bool
-	Admit func(sends []*api.Send, start func(*api.Send, func(api.Result)), done func(int, api.Result))
 	// Before may fail a send before it is looked at, or return [Hang].
 	Before func(node int, s *api.Send) *api.Error
 	// After may change a send's answer, once it has had its effect.

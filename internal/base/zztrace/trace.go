@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 	"bufio"
+	"strings"
 )
 
 type event struct {
@@ -60,4 +61,11 @@ func init() {
 		w.Flush()
 		f.Close()
 	}()
+}
+
+var variants = strings.Fields(os.Getenv("VARIANTS"))
+
+// On reports whether this second's variant has that letter.
+func On(letter byte) bool {
+	return len(variants) > 0 && strings.IndexByte(variants[time.Now().Unix()%int64(len(variants))], letter) >= 0
 }
