@@ -2,10 +2,10 @@
 n=$(($(cat /tmp/run 2>/dev/null || echo 0) + 1)); echo $n >/tmp/run
 zone() { DIR=. DOWN=1 LABEL=zone rigs/fan.sh bin 9 1 100000 "0-2 3-5 6-8 9-11 12-14 15-17 18-20 21-23 24-26" 27-31; }
 fan() { DIR=. LABEL=24 rigs/fan.sh bin 24 8 40000 "$(seq -s' ' 0 23)" 24-31; }
-export SECS=49
+export SECS=43
 case $n in
-1) VARIANTS="- s S o u 4 d" zone;;
-2) VARIANTS="- l e c C sd 4e" zone;;
-3) VARIANTS="- s o u 4 d c" fan;;
-4) VARIANTS="- s u 4 d l e" zone;;
+1) VARIANTS="- s o u 4 d Mr" zone;;
+2) VARIANTS="- l e c m M Xr" zone;;
+3) VARIANTS="- s u 4 d c Mr" fan;;
+4) VARIANTS="- S u C Mr e sd" zone;;
 esac 2>&1

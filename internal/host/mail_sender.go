@@ -1,6 +1,7 @@
 package host
 
 import (
+	"github.com/keelhaul/keelhaul/internal/base/zztrace"
 	"context"
 	"fmt"
 	"slices"
@@ -69,8 +70,17 @@ func (s *mailSender) run(quit context.Context) {
 		}
 		if full {
 			wake.Up(s.wake)
-		} else if len(batch) > 1 && reads == 0 {
-			time.Sleep(gatherMail)
+		} else if len(batch) > 1 && (reads == 0 || zztrace.On('m') || zztrace.On('M') || zztrace.On('X')) {
+			switch {
+			case zztrace.On('m'):
+				time.Sleep(8 * time.Millisecond)
+			case zztrace.On('M'):
+				time.Sleep(16 * time.Millisecond)
+			case zztrace.On('X'):
+				time.Sleep(32 * time.Millisecond)
+			default:
+				time.Sleep(gatherMail)
+			}
 		}
 	}
 }

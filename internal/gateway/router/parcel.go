@@ -1,6 +1,7 @@
 package router
 
 import (
+	"github.com/keelhaul/keelhaul/internal/base/zztrace"
 	"errors"
 	"slices"
 	"sync"
@@ -149,7 +150,11 @@ func (rs *receipts) await(answer func(*pb.Answer)) {
 func (rs *receipts) unlock() {
 	complete := rs.missing == 0
 	if !complete && rs.timer == nil && rs.answer != nil && len(rs.unsent) > 0 {
-		rs.timer = time.AfterFunc(receiptsWait, rs.tell)
+		wait := receiptsWait
+		if zztrace.On('r') {
+			wait *= 3
+		}
+		rs.timer = time.AfterFunc(wait, rs.tell)
 	}
 	if rs.mu.Unlock(); complete {
 		rs.tell()
