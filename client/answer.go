@@ -65,6 +65,7 @@ func (d *dispatcher) request(ctx context.Context, s *sender, b *batch, n *node, 
 	d.followRoutes()
 	f.failed = len(failing)
 	s.done(b, f, now)
+	debugAnswer(n, s, b, f, took)
 	d.stir(s)
 	d.wake(lines...)
 }
@@ -97,6 +98,7 @@ func (k *call) landsEarly() bool { return !k.repeat }
 // land carries out the decision on a call's attempt. The caller wakes the line.
 func (d *dispatcher) land(k *call, o *outcome, out *results) {
 	l, room := k.line, &d.backlog.room
+	debugLand(k, o)
 	l.landed(k)
 	next := k.note(o, d.waitOut)
 	if next.endsDoubt || next.step == spent && k.done != nil { // a caller that has left may yet repeat it

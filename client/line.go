@@ -44,6 +44,8 @@ type call struct {
 	left          time.Time // when its latest attempt did
 	doubtSince    time.Time // when the first attempt with its id left that may be applied, by this call or another; or zero
 	own           ownAttempts
+	born time.Time
+	story string
 
 	// founded is the line that it begins, if it finds none. That is then made outside the lock, and read with the call.
 	founded line
@@ -198,7 +200,7 @@ func (l *line) landed(k *call) {
 }
 
 func (l *line) push(k *call) {
-	k.line, k.prev = l, l.tail
+	k.line, k.prev, k.born = l, l.tail, time.Now()
 	l.count++
 	if l.tail == nil {
 		l.head = k

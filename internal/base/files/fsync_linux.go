@@ -1,7 +1,10 @@
 package files
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"os"
+	"time"
 	"syscall"
 	_ "unsafe" // for go:linkname
 
@@ -56,6 +59,13 @@ func yielding(f vfs.File, err error) (vfs.File, error) {
 type yieldingFile struct{ vfs.File }
 
 func (f yieldingFile) SyncData() error {
+	if path := os.Getenv("SLOW"); path != "" {
+		var least, most int
+		if text, err := os.ReadFile(path); err == nil {
+			fmt.Sscan(string(text), &least, &most)
+			time.Sleep(time.Duration(least+rand.IntN(most-least+1)) * time.Millisecond)
+		}
+	}
 	errno := fdatasync(f.Fd())
 	for errno == syscall.EINTR { // a signal, on FUSE or a network disk; os.File.Sync retries too
 		errno = fdatasync(f.Fd())
