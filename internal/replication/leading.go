@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"runtime/debug"
 	"slices"
 	"time"
 
@@ -228,7 +229,7 @@ func (g *group) remindTransferee() {
 }
 
 func (g *group) handOver(to Replica) {
-	g.log.Debug("handing over", "to", to.Node)
+	g.log.Info("handing over", "to", to.Node, "by", string(debug.Stack()[150:700]))
 	g.endLead()
 	g.transfereeReady = 0
 	g.peers.byID[to.ID].offer.note(g.store.now())
