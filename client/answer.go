@@ -27,6 +27,9 @@ func (d *dispatcher) request(ctx context.Context, s *sender, b *batch, n *node, 
 	var failing []*shard
 	trip := s.plainTrip(b, outcomes, took)
 	headroom := s.headroom(took, waited, &d.requester)
+	if headroom < 1 && b.failsWithoutChain(outcomes) && d.requester.chains() {
+		headroom = 1
+	}
 	for i := range outcomes {
 		k, o := b.calls[i], &outcomes[i]
 		if o.early && k.landsEarly() {

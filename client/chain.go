@@ -149,3 +149,14 @@ func (s *sender) headroom(took, waited time.Duration, q *requester) float64 {
 	}
 	return min(float64(sharedChainTime)/turns, float64(q.attemptTimeout/2)/float64(max(took, 1)))
 }
+
+// failsWithoutChain reports whether a message has run out of time with none ahead of it, for no fault of its actor's.
+// Then it is the host that is slow, and shorter chains would only leave its busy actors behind.
+func (b *batch) failsWithoutChain(outcomes []outcome) bool {
+	for i, k := range b.calls {
+		if signOf(outcomes[i].err) == failure && k.after == "" && k.line.inFlight == 1 {
+			return true
+		}
+	}
+	return false
+}

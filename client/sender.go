@@ -52,6 +52,8 @@ const (
 	maxRequests, maxRetryRequests = 64, 2
 	// Each of those may take one in retryShare of the window, whatever room that has.
 	retryShare = 4
+	// Where a round trip takes over slowTrip, tripRetries more may leave in the course of one; see [sender.nextRetry].
+	slowTrip, tripRetries = 100 * time.Millisecond, 8
 )
 
 // sender turns the lines that wait for one host into batches, as far as the window allows.
@@ -82,6 +84,7 @@ type sender struct {
 
 	requests, retryRequests int          // in flight
 	connecting              atomic.Int32 // of the first kind, those without a connection yet
+	retried                 time.Time    // when the latest of the second kind left
 	lingering               time.Time    // since when, or zero
 	held                    time.Time    // since when first attempts have waited for another's connection to a balancer, or zero
 	balanced                bool         // the latest batch went by a load balancer, or by a way that needs as many handshakes
@@ -217,14 +220,17 @@ func (s *sender) next(now time.Time) (_ *batch, again time.Time) {
 		}
 		room = max(min(room, int(ahead/s.gap())), leastBatch)
 	}
-	if s.retryRequests < maxRetryRequests {
+	retryAt := s.nextRetry(now)
+	if retryAt.Equal(now) {
 		// First attempts keep the window full, and would leave retries only scraps of it.
 		s.takeRetries(&b, max(room, trialActors, s.window.Size()/retryShare), func(*line) bool { return true })
 	}
 	if b.retry = len(b.calls) > 0; b.retry {
-		s.retryRequests++
+		s.retryRequests, s.retried = s.retryRequests+1, now
 	} else if again = s.takeFresh(&b, room, now); len(b.calls) > 0 {
 		s.requests++
+	} else if len(s.retries) > 0 && retryAt.After(now) {
+		return nil, earlier(again, retryAt)
 	} else {
 		return nil, again
 	}
@@ -234,6 +240,19 @@ func (s *sender) next(now time.Time) (_ *batch, again time.Time) {
 	}
 	s.paced = s.paced.Add(time.Duration(len(b.calls)) * s.gap())
 	return b.sealed(), time.Time{}
+}
+
+// nextRetry says when a request of retries may leave, or is zero if one must first be answered. Behind slow commits the first
+// few lines to come back would otherwise take the usual places, and all others wait a round trip for each attempt.
+func (s *sender) nextRetry(now time.Time) time.Time {
+	if s.retryRequests < maxRetryRequests {
+		return now
+	} else if s.trip < slowTrip || s.retryRequests >= maxGapRequests+2*tripRetries {
+		return time.Time{}
+	} else if due := s.retried.Add(s.trip / tripRetries); due.After(now) {
+		return due
+	}
+	return now
 }
 
 // gap is the time for each message that spreads a window over most of a round trip. Sent

@@ -172,7 +172,7 @@ func (g *group) yieldToPreferred(now tick) {
 	if g.store.pressure.pressed {
 		line = slices.DeleteFunc(line, g.store.Transport.Silent)
 	}
-	if len(line) == 0 || line[0] == g.store.self || g.takeover.waits {
+	if len(line) == 0 || line[0] == g.store.self || g.takeover.waits || g.slowsEveryQuorum(now) {
 		g.transfereeReady = 0
 		return
 	}
@@ -185,6 +185,13 @@ func (g *group) yieldToPreferred(now tick) {
 	if g.transfereeReady >= 2 && !p.offer.putsOff(now) && g.majoritySinceElected(now) && g.mayHandBack(p, now) {
 		g.handOver(transferee)
 	}
+}
+
+// slowsEveryQuorum reports whether this replica's disk is slow, and the others that answer are no quorum without it.
+// Commits would then be as slow under any leader, and a hand-over would stop the shard for several of its syncs.
+func (g *group) slowsEveryQuorum(now tick) bool {
+	return g.store.health.syncs.slow.Load() &&
+		!g.desc.hasQuorum(func(id uint64) bool { return id != g.id && g.peers.byID[id].responsive(now) })
 }
 
 // majoritySinceElected reports whether the node has been in touch with a majority of all nodes since this
