@@ -44,7 +44,6 @@ type guard struct {
 	tableSyncs tableSyncs
 	debt       *debt
 	flush      atomic.Pointer[flushPace] // of the latest
-	flushLate  func() bool               // see [checkpointer.late]
 	mergesLate func() bool               // see [runs.Store.Late]
 
 	mu      sync.Mutex
@@ -162,7 +161,7 @@ func (g *guard) Create(path string, c vfs.DiskWriteCategory) (vfs.File, error) {
 		file = &pacedFile{neverSynced{file}, background}
 	case flushing:
 		if slicer.Queue != nil { // before that there may be no log
-			slicer.Late = g.flushLate
+			slicer.Late = g.flush.Load().late
 			file = &pacedFile{file, func(int) { slicer.Step() }}
 		}
 	}
