@@ -26,9 +26,28 @@ const costUnit = 64
 
 // activation is an actor in memory. The goroutine that runs its [lane] is its worker.
 type activation struct {
-	shard *shard
-	typ   *app.Type
-	actor ident.Actor
+	// Guarded by shard.mu. These, the name and the journal are all that its eviction reads.
+	phase       phase
+	onlyVisited bool  // it has had no job but the sweep's, and so is not worth keeping
+	listed      bool  // among the idlers
+	usedAgain   bool  // since it joined them
+	packable    bool  // as it last left a lane
+	size        int32 // likewise
+	sameHash    *activation
+
+	name journal.Name
+
+	// These belong to the worker.
+	journal        *journal.Actor // is read by the first turn
+	lane           *lane
+	quota          int16 // how many more jobs it may run before it leaves that
+	sinceLookAhead int16 // jobs
+	lookedAhead    bool  // since it was last idle
+
+	shard     *shard
+	typ       *app.Type
+	actor     ident.Actor
+	nextReady *activation // guarded by shard.mu
 
 	// working has its jobs' claims on the workspace, which is what bounds its unsaved turns.
 	working admission.Holder
@@ -36,22 +55,6 @@ type activation struct {
 	admitted atomic.Int32
 	// promised is the part of that which is not clients'.
 	promised atomic.Int32
-
-	// These belong to the worker.
-	journal        *journal.Actor // is read by the first turn
-	lane           *lane
-	quota          int16 // how many more jobs it may run before it leaves that
-	sinceLookAhead int16 // jobs
-
-	// Guarded by shard.mu.
-	phase       phase
-	onlyVisited bool // it has had no job but the sweep's, and so is not worth keeping
-	listed      bool // among the idlers
-	usedAgain   bool // since it joined them
-	nextReady   *activation
-	nextIdle    *activation
-	size        int32 // while idle
-	packable    bool  // likewise
 
 	// mu guards the rest, so that a turn needs no lock that another actor's does. It is taken after shard.mu.
 	mu      sync.Mutex
@@ -78,18 +81,20 @@ func (a *activation) review() {
 		a.drop()
 	case a.order.count == 0:
 		a.phase, a.overdue = idle, nil
-		if a.journal != nil {
+		if a.lookedAhead && a.journal != nil {
 			a.journal.DropLookAhead()
 		}
+		a.lookedAhead = false
 		sh.idle.add(a)
 	case a.journal != nil && a.journal.Bytes() > int(a.order.count)*jobOverhead:
 		a.journal = nil // it may wait for minutes, and no budget counts it
+		a.packable, a.size = sizeOfIdle(a)
 	}
 }
 
 func (a *activation) drop() {
 	a.phase = dropped
-	delete(a.shard.actors, a.actor)
+	a.shard.actors.remove(a)
 }
 
 // change is for a goroutine other than the worker to end a wait. It calls f under both locks.
@@ -133,6 +138,7 @@ func (a *activation) leaveLane() {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.phase, a.lane = waiting, nil
+	a.packable, a.size = sizeOfIdle(a) // while the processor's cache still has the actor
 	a.shard.tab.Add(-goroutineCost)
 	a.review()
 }
@@ -225,7 +231,7 @@ func (a *activation) load() error {
 		return nil
 	}
 	sh := a.shard
-	actor, err := sh.session.Activate(a.actor)
+	actor, err := sh.session.Load(a.name)
 	if err == nil {
 		a.journal = actor
 		sh.metrics.activations.Inc()

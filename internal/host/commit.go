@@ -1,6 +1,7 @@
 package host
 
 import (
+	"runtime"
 	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/admission"
@@ -89,6 +90,7 @@ func (c *commit) noteUnsaved(sign int64) {
 // settle answers the jobs, once the journal has decided. After an error, any of them may or may not be saved.
 func (c *commit) settle(err error) {
 	sh := c.shard
+	c.warm()
 	c.noteUnsaved(-1)
 	memory, turns := admission.Tab{Budget: sh.Memory}, 0
 	for _, w := range c.writes {
@@ -131,6 +133,19 @@ func (c *commit) settle(err error) {
 			then(err)
 		}
 	}
+}
+
+// warm is [lane.warm] for the answers. All has left the processor's cache during the commit.
+func (c *commit) warm() {
+	var warmth byte
+	for _, w := range c.writes {
+		warmth += byte(w.job.kind) + byte(w.job.index) + byte(w.receipt.GetPosition()) + byte(len(w.timers))
+	}
+	for _, w := range c.writes {
+		a := w.job.to
+		warmth += byte(a.name.Hash()) + byte(len(a.actor.Key)) + byte(a.admitted.Load()) + byte(len(w.receipt.GetReply()))
+	}
+	runtime.KeepAlive(warmth)
 }
 
 // actors yields the actor of each turn.

@@ -121,7 +121,7 @@ func (l *lane) letWarmPass() {
 // isWarm reports whether an actor's next turn will probably read nothing.
 func (a *activation) isWarm() bool {
 	if a.journal == nil {
-		return a.shard.session.IsPacked(a.actor)
+		return a.shard.session.IsPacked(a.name)
 	}
 	return a.journal.KnowsItsRows()
 }

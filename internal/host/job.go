@@ -26,6 +26,8 @@ const (
 )
 
 // job is a message on its way to a turn, or other work that must come between an actor's turns.
+//
+// The fields that every send needs come first, so that it touches few lines of the processor's cache.
 type job struct {
 	kind    jobKind
 	slow    bool // its handler overran, now or on an earlier try, or could not be run
@@ -34,23 +36,30 @@ type job struct {
 	paid    bool // a timer whose run has had its turn in the admission queue: see [unpaid]
 	timed   bool // see [sendSteps]
 	next    *job // in its [jobList]
-	message string
-	body    []byte
-	digest  journal.Digest // of those two, once it has been needed
-	trace   string
-	cause   app.Cause     // as stored with mail or a timer
-	scope   *pb.Scope     // likewise
-	span    *tracing.Span // of its turn, if that is traced
+
+	to   *activation     // once it is admitted
+	held admission.Claim // what it was admitted at
+	work admission.Claim // on the workspace
+	span *tracing.Span   // of its turn, if that is traced
 
 	// A client.
-	send   *api.Send
 	batch  *Batch
-	index  int // in that
+	index  int       // in that
+	began  time.Time // its run
+	send   *api.Send
 	id     string
 	after  []api.Predecessor // that are not yet known to have had their turns
 	linked []string          // what it must wait for besides; see [link]
 	ahead  *bodyAhead        // nil unless its actor is busy
-	began  time.Time         // its run
+
+	message string
+	body    []byte
+	digest  journal.Digest // of those two, once it has been needed
+	now     time.Time      // of its turn
+	run     run            // of its handler
+	trace   string
+	cause   app.Cause // as stored with mail or a timer
+	scope   *pb.Scope // likewise
 
 	// An actor.
 	from   string
@@ -78,15 +87,22 @@ type job struct {
 	errand func(*activation, *job) error
 
 	step  *app.Step            // that a worker has been asked for, ahead of its turn
-	now   time.Time            // of its turn
 	crash string               // how its handler crashed a worker process, if it did
-	held  admission.Claim      // what it was admitted at
-	to    *activation          // once it is admitted
-	work  admission.Claim      // on the workspace
 	wrote int                  // by a run whose output had no room, beyond what it was given
 	burst *burst               // with which it has waited for that
-	run   run                  // of its handler
 	done  func(api.Ack, error) // unless it has a batch
+}
+
+// warm reads a byte of each part of memory that a client's turn begins with, of those that never change.
+func (j *job) warm() (sum byte) {
+	s := j.send
+	if s == nil {
+		return 0
+	}
+	if len(s.Body) > 0 && s.ID != "" {
+		sum = s.Body[0] + s.Body[len(s.Body)-1] + s.ID[0]
+	}
+	return sum + byte(len(j.message)+len(j.trace)+len(j.from)+len(j.service)+len(s.Retries)+int(s.History)+int(s.Request))
 }
 
 // jobList is a queue of jobs. The zero value is empty.

@@ -28,7 +28,7 @@ func (a *activation) lookAhead() {
 	}
 	ahead := a.journal.LookAhead(n)
 	bodies := make([]bodyAhead, 0, n)
-	a.sinceLookAhead = int16(jobs-n) / 2
+	a.sinceLookAhead, a.lookedAhead = int16(jobs-n)/2, true
 	for j := a.mailbox.first; n > 0; j, n = j.next, n-1 {
 		if j.kind == sendJob {
 			ahead.AddID(j.id)

@@ -40,7 +40,7 @@ func newMetrics(h *Host) metrics {
 	sum("actors", "Actors in memory, less the idle ones that are packed.", func(sh *shard) int {
 		sh.mu.Lock()
 		defer sh.mu.Unlock()
-		return len(sh.actors)
+		return sh.actors.count
 	})
 	sum("routes_waiting", "Pairs of sender and receiver with undelivered mail, of those that are in memory.", func(sh *shard) int {
 		return h.relay.count(sh.outbox, func(rt *route) bool { return rt.active })

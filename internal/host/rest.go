@@ -1,10 +1,6 @@
 package host
 
-import (
-	"maps"
-
-	"github.com/keelhaul/keelhaul/internal/base/ident"
-)
+import "slices"
 
 // Requests is how many requests of any kind this host has had. It shows when a node is idle.
 func (h *Host) Requests() uint64 { return h.requests.Load() + h.routed.Load() }
@@ -13,11 +9,10 @@ func (h *Host) Requests() uint64 { return h.requests.Load() + h.routed.Load() }
 func (h *Host) Forget() {
 	for _, sh := range *h.shards.Load() {
 		sh.mu.Lock()
-		sh.idle.evictDownTo(0, 0)
+		sh.evictDownTo(0, 0)
+		sh.idle.queue = slices.Clone(sh.idle.queue) // so that the room of the others is freed
 		sh.session.FitPacked(0)
-		busy := make(map[ident.Actor]*activation, len(sh.actors)) // a map never shrinks
-		maps.Copy(busy, sh.actors)
-		sh.actors = busy
+		sh.actors.shrink()
 		sh.mu.Unlock()
 	}
 }

@@ -27,10 +27,11 @@ func (q *runQueue) push(a *activation) {
 	q.last = a
 }
 
-// take appends the next batch's activations, and gives each its quota. That counts
+// take gives a lane its next batch of activations, and gives each its quota. That counts
 // no jobs that come later, so a busy actor goes to the back again and again.
 // But it counts the postponed, and the batch is then open: later jobs may take their places.
-func (q *runQueue) take(actors []*activation) (_ []*activation, jobs int, open bool) {
+func (q *runQueue) take(l *lane) (jobs int) {
+	l.actors, l.firsts, l.open = l.actors[:0], l.firsts[:0], false
 	for q.first != nil && q.free > 0 && jobs < batchJobs {
 		a := q.first
 		if q.first, a.nextReady = a.nextReady, nil; q.first == nil {
@@ -38,11 +39,14 @@ func (q *runQueue) take(actors []*activation) (_ []*activation, jobs int, open b
 		}
 		a.mu.Lock()
 		postponed := len(a.order.copies)
-		a.quota, open = int16(max(min(a.mailbox.length+postponed, batchJobs-jobs), 1)), open || postponed > 0
+		a.quota, l.open = int16(max(min(a.mailbox.length+postponed, batchJobs-jobs), 1)), l.open || postponed > 0
+		if a.mailbox.first != nil {
+			l.firsts = append(l.firsts, a.mailbox.first)
+		}
 		a.mu.Unlock()
-		actors, jobs = append(actors, a), jobs+int(a.quota)
+		l.actors, jobs = append(l.actors, a), jobs+int(a.quota)
 	}
-	return actors, jobs, open
+	return jobs
 }
 
 // laneToStart returns one if the queue needs it.

@@ -42,14 +42,14 @@ type shard struct {
 	over atomic.Bool // set under the lock
 
 	mu     sync.Mutex // see [shard.unlock]
-	actors map[ident.Actor]*activation
+	actors actorTable
 	ready  runQueue
 	idle   idlers
 	tab    admission.Tab // on Memory
 }
 
 func newShard(h *Host, session *journal.Session) *shard {
-	sh := &shard{Host: h, session: session, appends: h.progressOf(session.Shard()), actors: map[ident.Actor]*activation{}}
+	sh := &shard{Host: h, session: session, appends: h.progressOf(session.Shard())}
 	sh.ready, sh.tab = newRunQueue(), admission.Tab{Budget: h.Memory}
 	sh.scan, sh.began = newScan(sh), time.Now()
 	sh.outbox, sh.timers = newOutbox(session), newTimers(sh, journal.Timers)
@@ -148,7 +148,7 @@ func (sh *shard) admit(actor ident.Actor, class admission.Class, jobs jobList) e
 	for j := jobs.first; j != nil; j = j.next {
 		cost += j.cost()
 	}
-	a := sh.actors[actor]
+	a := sh.actors.find(actor)
 	if a != nil {
 		held = max(held, mailboxWeight*a.backlog(class))
 	}
@@ -182,9 +182,10 @@ func (sh *shard) activate(actor ident.Actor) *activation {
 	if typ == nil {
 		typ = &app.Type{Name: strings.Clone(actor.Type)} // without handlers, so its mail and timers get parked
 	}
-	a := &activation{shard: sh, typ: typ, actor: ident.Actor{Type: typ.Name, Key: strings.Clone(actor.Key)}}
+	name := journal.NameOf(actor)
+	a := &activation{shard: sh, typ: typ, name: name, actor: ident.Actor{Type: typ.Name, Key: name.Key(typ.Name)}}
 	a.working.Share, a.onlyVisited = actorShare, true
-	sh.actors[a.actor] = a
+	sh.actors.add(a)
 	return a
 }
 
@@ -209,7 +210,7 @@ func (sh *shard) close() {
 	var jobs jobList
 	sh.mu.Lock()
 	sh.over.Store(true)
-	for _, a := range sh.actors {
+	for a := range sh.actors.all() {
 		if a.phase != idle {
 			jobs = jobs.before(a.drain())
 		}

@@ -1,13 +1,13 @@
 package host
 
 import (
-	"hash/maphash"
 	"math/bits"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/ident"
+	"github.com/keelhaul/keelhaul/internal/journal"
 )
 
 const (
@@ -43,10 +43,6 @@ type slowTurn struct {
 	slowSpan
 }
 
-var slowTurnSeed = maphash.MakeSeed()
-
-func hashOfActor(a ident.Actor) uint64 { return maphash.Comparable(slowTurnSeed, a) }
-
 // slowSpan is from the beginning of some turns until all were saved, on the session's clock.
 type slowSpan struct{ began, saved time.Duration }
 
@@ -62,7 +58,7 @@ func (s *slowSaves) note(writes []*pendingWrite, since time.Time) {
 			continue
 		}
 		if began := w.job.began.Sub(since); now-began > promptSave {
-			s.add(slowTurn{hashOfActor(w.job.to.actor), w.position, slowSpan{began, now}})
+			s.add(slowTurn{w.job.to.name.Hash(), w.position, slowSpan{began, now}})
 		}
 	}
 }
@@ -99,7 +95,7 @@ func (s *slowClass) blur(span slowSpan) {
 func (s *slowSaves) savedAt(a ident.Actor, position ident.Position, began time.Duration) time.Duration {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	actor, saved := hashOfActor(a), began
+	actor, saved := journal.HashOf(a), began
 	for _, class := range s.classes {
 		for _, turn := range class.turns {
 			if turn.actor == actor && turn.position == position {

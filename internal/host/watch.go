@@ -136,7 +136,7 @@ func (sh *shard) timeTurn(ctx context.Context, a ident.Actor, position ident.Pos
 // isBeingSaved reports whether a turn that reads can see has yet to be noted among the [slowSaves].
 func (sh *shard) isBeingSaved(of ident.Actor, position ident.Position) bool {
 	sh.mu.Lock()
-	a := sh.actors[of]
+	a := sh.actors.find(of)
 	sh.mu.Unlock()
 	if a == nil {
 		return false

@@ -21,7 +21,7 @@ import (
 // It is for one goroutine at a time.
 type Actor struct {
 	s *Activator
-	owner
+	Name
 	activation uint64
 	follows    uint64
 	position   ident.Position
@@ -70,10 +70,15 @@ type Activator struct {
 	oldValues    *sweepProgress // reopened by a turn that writes one
 }
 
-// Activate reads an actor's head. That is all there is to recover.
-func (s *Activator) Activate(a ident.Actor) (*Actor, error) {
-	o, readAt := ownerOf(a), s.applied.Load()+1 // before the read, which may see more but not less
-	if packed := s.unpack(o); packed != nil {
+// Activate is [Activator.Load] by an address.
+func (s *Activator) Activate(a ident.Actor) (*Actor, error) { return s.Load(NameOf(a)) }
+
+// Load unpacks an actor, or reads its head. That is all there is to recover.
+func (s *Activator) Load(n Name) (*Actor, error) {
+	o, readAt := n.owner, s.applied.Load()+1 // before the read, which may see more but not less
+	var record [1][]byte
+	s.packed.take([]Name{n}, record[:])
+	if packed := s.unpack(n, record[0]); packed != nil {
 		return packed, s.checked(nil)
 	}
 	began := time.Now()
@@ -82,7 +87,7 @@ func (s *Activator) Activate(a ident.Actor) (*Actor, error) {
 	parted := app.RefOf(head.State) != nil
 	err = cmp.Or(err, s.join(o.slice, head))
 	return &Actor{
-		s: s, owner: o, activation: s.activations.Add(1), follows: head.Activation, readAt: readAt,
+		s: s, Name: n, activation: s.activations.Add(1), follows: head.Activation, readAt: readAt,
 		position: ident.Position(head.Position), state: app.State{Version: head.StateVersion, Data: head.State},
 		parted: parted, names: namesOf(head), timerless: head.Activation == 0,
 	}, s.checked(err)
@@ -129,8 +134,11 @@ func (a *Actor) State() app.State { return a.state }
 func (a *Actor) KnowsItsRows() bool { return a.names.all }
 
 // Bytes is the variable part of the memory that the Actor takes, once its turns are saved.
-func (a *Actor) Bytes() int {
-	return len(a.address) + cap(a.state.Data) + cap(a.names.hashes) + a.unsavedItems.bytes() + a.absent.bytes()
+func (a *Actor) Bytes() int { return a.plainBytes() + a.unsavedItems.bytes() }
+
+// plainBytes leaves out what is known of collections.
+func (a *Actor) plainBytes() int {
+	return len(a.address) + cap(a.state.Data) + cap(a.names.hashes) + a.absent.bytes()
 }
 
 // lookup reads one of the actor's rows.

@@ -3,7 +3,7 @@ package journal
 import (
 	"bytes"
 	"encoding/binary"
-	"hash/maphash"
+	"runtime"
 	"sync"
 
 	"github.com/keelhaul/keelhaul/internal/base/app"
@@ -13,8 +13,11 @@ import (
 // An idle actor is eight objects that point at each other, and Go's collector takes seconds over a million of
 // them. So its host may have the [Actor] packed into bytes, which the collector never looks at.
 //
-// Invariant: an actor is packed only while it has no Actor in use, and [Activator.Activate], the only way to get
-// one, takes it out. So no turn can come between the two, and it goes on exactly as if it had been kept.
+// Invariant: an actor is packed only while it has no Actor in use, and the only ways to get one, [Activator.Load] and
+// [Activator.Unpack], take it out. So no turn can come between the two, and it goes on exactly as if it had been kept.
+//
+// Most of the cost is waiting for memory. So actors are packed and unpacked in groups, and a short loop first reads
+// a byte of all that is needed. There the misses of the processor's cache overlap.
 
 const (
 	packedChunk = 64 << 10
@@ -22,11 +25,14 @@ const (
 	maxPacked = packedChunk / 8
 	// LeastPacked is the least room with which it is worth packing any.
 	LeastPacked = 2 * packedChunk
+	// PackedTogether is the most that are packed or unpacked in one call.
+	PackedTogether = 64
+	cacheLine      = 64
 )
 
 // A record is
 //
-//	activation:8 follows:8 position:8 readAt:8 version:4 searches:1 flags:1 (size:2 bytes) for the address, the state, the names and the timers
+//	activation:8 follows:8 position:8 readAt:8 version:4 searches:1 flags:1 (size:2 bytes) for the address, the names and the timers; the state
 //
 // and each of those timers is
 //
@@ -40,49 +46,67 @@ const (
 	packedHasState  // which may yet be empty
 	packedAllTimers // the record lists all that the actor has in the agenda
 	packedNoBars
+	packedLacksSchema // the record has the state parted, which makes a small one half the size
 )
 
 // packedActors is a cache of records, in chunks that are dropped oldest first.
 type packedActors struct {
 	mu     sync.Mutex
-	seed   maphash.Seed
 	index  packedIndex
 	chunks [][]byte
 	first  uint32 // the number of chunks[0]
 }
 
-// hash is never zero.
-func (p *packedActors) hash(address string) uint64 { return maphash.String(p.seed, address) | 1<<63 }
-
 // place returns the slot of an actor's record, or of one with the same hash. It needs the lock.
-func (p *packedActors) place(address string) (s *packedSlot, ok bool) {
+func (p *packedActors) place(hash uint64) (s *packedSlot, ok bool) {
 	if len(p.chunks) == 0 {
 		return nil, false
 	}
-	s = p.index.slot(p.hash(address))
+	s = p.index.slot(hash)
 	return s, s.at.chunk >= p.first
 }
 
-// Packable reports whether [Actor.Pack] may be called. One that has scanned a collection knows more than a record holds.
-func (a *Actor) Packable() bool { return a.unsavedItems.bytes() == 0 && a.Bytes() <= maxPacked }
+// Packable reports whether the actor may be packed, and gives its [Actor.Bytes].
+// One that has scanned a collection knows more than a record holds.
+func (a *Actor) Packable() (ok bool, bytes int) {
+	scanned := a.unsavedItems.bytes()
+	bytes = a.plainBytes() + scanned
+	return scanned == 0 && bytes <= maxPacked, bytes
+}
 
-// Pack keeps the actor for its next activation. All its turns must be saved, and it must not be used again.
-func (a *Actor) Pack() {
-	p := &a.s.packed
+// Pack keeps actors for their next activations. All their turns must be saved, and they must not be used again.
+func (s *Activator) Pack(actors []*Actor) {
+	p := &s.packed
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	var warmth byte
+	for _, a := range actors {
+		warmth += a.bars.searches + byte(a.position) + byte(a.hash)
+	}
+	for _, a := range actors {
+		warmth += a.Warm() + p.index.warm(a.hash)
+	}
+	runtime.KeepAlive(warmth)
+	for _, a := range actors {
+		p.add(a)
+	}
+}
+
+// add needs the lock.
+func (p *packedActors) add(a *Actor) {
 	if len(p.chunks) == 0 {
-		p.seed, p.first = maphash.MakeSeed(), 1
+		p.first = 1
 	}
 	var room [128]byte
 	timers, allTimers := a.appendTimers(room[:0])
-	size := packedFixed + 4*2 + len(a.address) + len(a.state.Data) + len(a.names.hashes) + len(timers)
-	if n := len(p.chunks); n == 0 || len(p.chunks[n-1])+size > packedChunk {
+	most := packedFixed + 3*2 + len(a.address) + len(a.state.Data) + len(Digest{})*8 + len(a.names.hashes) + len(timers)
+	if n := len(p.chunks); n == 0 || len(p.chunks[n-1])+most > packedChunk {
 		p.chunks = append(p.chunks, make([]byte, 0, packedChunk))
 	}
 	last := len(p.chunks) - 1
-	p.index.put(p.hash(a.address), packedPlace{p.first + uint32(last), uint32(len(p.chunks[last]))}, p.first)
+	offset := len(p.chunks[last])
 	p.chunks[last] = a.appendRecord(p.chunks[last], timers, allTimers)
+	p.index.put(a.hash, packedPlace{p.first + uint32(last), uint16(offset), uint16(len(p.chunks[last]) - offset)}, p.first)
 }
 
 // appendTimers adds the list of its [TimerOrder], if it has one. To find that again would take a seek in every level of the store.
@@ -115,10 +139,16 @@ func (a *Actor) appendRecord(b, timers []byte, allTimers bool) []byte {
 		}
 		return 0
 	}
+	whole := app.SchemaOf(a.state.Data)
 	b = append(binary.LittleEndian.AppendUint32(b, a.state.Version), a.bars.searches,
 		flag(packedParted, a.parted)|flag(packedAllNames, a.names.all)|flag(packedNamesGrown, a.names.grown)|
-			flag(packedHasState, a.state.Data != nil)|flag(packedAllTimers, allTimers)|flag(packedNoBars, a.bars.none))
-	return appendSized(appendSized(appendSized(appendSized(b, a.address), a.state.Data), a.names.hashes), timers)
+			flag(packedHasState, a.state.Data != nil)|flag(packedAllTimers, allTimers)|flag(packedNoBars, a.bars.none)|
+			flag(packedLacksSchema, whole != nil))
+	b = appendSized(appendSized(appendSized(b, a.address), a.names.hashes), timers)
+	if whole == nil {
+		return append(b, a.state.Data...)
+	}
+	return app.AppendParted(b, a.state.Data, a.s.schemas.intern(whole).ref)
 }
 
 func appendSized[T string | []byte](b []byte, field T) []byte {
@@ -136,34 +166,67 @@ type packedRecord struct{ fixed, address, state, names, timers []byte }
 func cutRecord(b []byte) (r packedRecord) {
 	r.fixed, b = b[:packedFixed], b[packedFixed:]
 	r.address, b = cutSized(b)
-	r.state, b = cutSized(b)
 	r.names, b = cutSized(b)
-	r.timers, _ = cutSized(b)
+	r.timers, r.state = cutSized(b)
 	return r
 }
 
-// unpack takes an actor out of the cache, or returns nil.
-func (s *Activator) unpack(o owner) *Actor {
-	p := &s.packed
+// take removes the records of some actors, or of others with the same hashes. A chunk's bytes never change, so they stay valid.
+func (p *packedActors) take(names []Name, records [][]byte) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	slot, ok := p.place(o.address)
-	if !ok {
+	var warmth byte
+	for i := range names {
+		warmth += p.index.warm(names[i].hash)
+	}
+	runtime.KeepAlive(warmth)
+	for i := range names {
+		if slot, ok := p.place(names[i].hash); ok {
+			records[i] = p.chunks[slot.at.chunk-p.first][slot.at.offset:][:slot.at.size]
+			slot.at = packedPlace{}
+		}
+	}
+}
+
+// Unpack activates those of some actors that need no read, and leaves the others nil.
+func (s *Activator) Unpack(names []Name, actors []*Actor) {
+	var room [PackedTogether][]byte
+	records := room[:len(names)]
+	s.packed.take(names, records)
+	var warmth byte
+	for _, record := range records {
+		for at := len(record) - 1; at > -cacheLine && record != nil; at -= cacheLine {
+			warmth += record[max(at, 0)]
+		}
+	}
+	runtime.KeepAlive(warmth)
+	for i, record := range records {
+		actors[i] = s.unpack(names[i], record)
+	}
+}
+
+// unpack returns nil unless there is a record, and it is that actor's.
+func (s *Activator) unpack(n Name, record []byte) *Actor {
+	if record == nil {
 		return nil
 	}
-	r := cutRecord(p.chunks[slot.at.chunk-p.first][slot.at.offset:])
-	slot.at = packedPlace{}
-	if string(r.address) != o.address {
+	r := cutRecord(record)
+	if string(r.address) != n.address {
 		return nil
 	}
 	number, flags := func(i int) uint64 { return binary.LittleEndian.Uint64(r.fixed[8*i:]) }, r.fixed[packedFixed-1]
 	a := &Actor{
-		s: s, owner: o, activation: number(0), follows: number(1), position: ident.Position(number(2)), readAt: number(3),
+		s: s, Name: n, activation: number(0), follows: number(1), position: ident.Position(number(2)), readAt: number(3),
 		state: app.State{Version: binary.LittleEndian.Uint32(r.fixed[4*8:])}, parted: flags&packedParted != 0,
-		names: names{hashes: append([]byte(nil), r.names...), all: flags&packedAllNames != 0, grown: flags&packedNamesGrown != 0},
+		names: names{all: flags&packedAllNames != 0, grown: flags&packedNamesGrown != 0},
 		bars:  bars{searches: r.fixed[packedFixed-2], none: flags&packedNoBars != 0},
 	}
-	if flags&packedHasState != 0 {
+	if len(r.names) > 0 {
+		a.names.hashes = append(make([]byte, 0, len(r.names)+2), r.names...) // with room for the coming turn's id
+	}
+	if flags&packedLacksSchema != 0 {
+		a.state.Data = app.Join(r.state, s.schemas.find(app.RefOf(r.state)).bytes)
+	} else if flags&packedHasState != 0 {
 		a.state.Data = bytes.Clone(r.state)
 	}
 	if flags&packedAllTimers != 0 {

@@ -17,8 +17,11 @@ type packedSlot struct {
 	at   packedPlace
 }
 
-// packedPlace is a chunk's number, which is never zero, and an offset in it.
-type packedPlace struct{ chunk, offset uint32 }
+// packedPlace is a chunk's number, which is never zero, and where in it a record lies.
+type packedPlace struct {
+	chunk        uint32
+	offset, size uint16
+}
 
 const packedSlotBytes = 16
 
@@ -31,6 +34,14 @@ func (x *packedIndex) slot(hash uint64) *packedSlot {
 			return s
 		}
 	}
+}
+
+// warm reads a byte of the first slot that [packedIndex.slot] would.
+func (x *packedIndex) warm(hash uint64) byte {
+	if len(x.slots) == 0 {
+		return 0
+	}
+	return byte(x.slots[hash&uint64(len(x.slots)-1)].hash)
 }
 
 // put is told the number of the oldest chunk that is kept.

@@ -3,8 +3,6 @@ package journal
 import (
 	"sync/atomic"
 	"time"
-
-	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
 
 // prefetcher is a store that can have its device read for many keys at once. [*disk.Store] is one.
@@ -44,11 +42,11 @@ func (c *coldness) note(took time.Duration) {
 func (s *Activator) Cold() bool { return s.coldness.left.Load() > 0 }
 
 // Prefetch begins to read the heads of actors that are about to be activated. It changes no answer.
-func (s *Activator) Prefetch(actors []ident.Actor) {
+func (s *Activator) Prefetch(actors []Name) {
 	var keys [][]byte
-	for _, a := range actors {
-		if o := ownerOf(a); !s.packed.has(o.address) {
-			keys = append(keys, o.key(kindHead, nil, nil))
+	for _, n := range actors {
+		if !s.IsPacked(n) {
+			keys = append(keys, n.key(kindHead, nil, nil))
 		}
 	}
 	if store, ok := s.DB.(prefetcher); ok && len(keys) > 1 {
@@ -57,11 +55,9 @@ func (s *Activator) Prefetch(actors []ident.Actor) {
 }
 
 // IsPacked reports whether an actor can be activated without a read.
-func (s *Activator) IsPacked(a ident.Actor) bool { return s.packed.has(ownerOf(a).address) }
-
-func (p *packedActors) has(address string) bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	_, ok := p.place(address)
+func (s *Activator) IsPacked(n Name) bool {
+	s.packed.mu.Lock()
+	defer s.packed.mu.Unlock()
+	_, ok := s.packed.place(n.hash)
 	return ok
 }

@@ -19,7 +19,7 @@ func (s *Activator) ReadReceipt(ctx context.Context, of ident.Actor, id, message
 		return nil, false, err
 	}
 	// Only the true activation may teach the session's filter of ids, so this goes round it.
-	a := &Actor{s: s, owner: o, position: ident.Position(head.Position), names: namesOf(head)}
+	a := &Actor{s: s, Name: Name{owner: o}, position: ident.Position(head.Position), names: namesOf(head)}
 	r, err := a.searchReceipt(id)
 	if r == nil && err == nil {
 		r, err = a.findPadded(id)
