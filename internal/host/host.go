@@ -279,7 +279,7 @@ func (h *Host) Lead(log journal.Log) {
 			Indexes: h.Types.Indexes(), Keeping: h.Types.Keeping(), Feeds: fedTypes(h.Types), FeedBudget: func() int64 { return h.shardBudget() / feedTailPart },
 			Program: h.Guard.Executable(), ClusterVersion: h.ClusterVersion, TokenFloor: h.TokenFloor, KeysByScope: h.Lineage().KeysByScope(),
 			Lineage: h.Lineage(), CallHold: func() journal.CallHold { return h.CallHold(desc) },
-			Checker: h.IndexChecker, RetentionNow: h.RetentionNow,
+			Checker: h.IndexChecker, RetentionNow: h.RetentionNow, AgendaBudget: func() int64 { return h.shardBudget() / agendaPart },
 			Spend: func(bytes int) bool { return h.RoomFor(desc.Shard).spend(bytes, true) },
 		})
 		if err != nil {

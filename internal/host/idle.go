@@ -14,6 +14,9 @@ const activationOverhead = 624
 // The rest are packed: see [journal.Activator.Pack]. Answers are slow for as long as marking lasts, and 32,768 were two thirds of that.
 const maxUnpacked = 4 << 10
 
+// The next timers may take one in so many bytes of the budget for idle actors.
+const agendaPart = 8
+
 // idlers is the activations that have nothing to do. They are a cache, since all that they know is on the disk.
 // The shard's lock guards it.
 //
@@ -28,7 +31,7 @@ type idlers struct {
 
 // fitIdle keeps a shard's idle actors within its share of the host's budget. It needs the lock.
 func (sh *shard) fitIdle() {
-	share := sh.shardBudget() - sh.session.FeedBytes()
+	share := sh.shardBudget() - sh.session.FeedBytes() - sh.session.AgendaBytes()
 	sh.evictDownTo(share, cmp.Or(sh.Unpacked, maxUnpacked)/max(len(*sh.shards.Load()), 1))
 	sh.session.FitPacked(share - sh.idle.bytes)
 }

@@ -39,10 +39,11 @@ type Actor struct {
 	unsavedItems unsavedItems
 }
 
-// absences is what an actor has been found not to have, so that it need not look again.
+// absences is what an actor has been found to have or to lack, so that it need not look again.
 type absences struct {
-	stranger string      // a sender that has no count, until the next draft is staged
-	timers   *TimerOrder // nil until a timer comes to its turn, or is the actor's first
+	sender string      // whose count has been looked for, until the next draft is staged
+	count  *pb.Count   // that one, or an empty one. It must not be changed.
+	timers *TimerOrder // nil until a timer comes to its turn, or is the actor's first
 }
 
 func (a *Actor) absences() *absences {
@@ -66,6 +67,7 @@ type Activator struct {
 	activations  atomic.Uint64
 	packed       packedActors
 	coldness     coldness
+	timers       *agendaCache
 	afterErasure func(error)    // runs when a turn that erases is settled, before it is answered
 	oldValues    *sweepProgress // reopened by a turn that writes one
 }
@@ -103,7 +105,7 @@ func (a *Actor) advance(d *Draft) {
 		a.TimerOrder()
 	}
 	if a.absent != nil && a.absent.timers != nil {
-		a.absent.stranger = ""
+		a.absent.sender, a.absent.count = "", nil
 		a.absent.timers.follow(d.turn.Writes)
 	} else {
 		a.absent = nil

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
@@ -83,7 +84,13 @@ func (a Agenda) from(slice ident.Slice, dueMs int64) replication.Span {
 func (s *tenure) AgeMs() int64 { return s.age().Milliseconds() }
 
 // Agendas reads what is due in a shard's slices.
-type Agendas struct{ *Reader }
+type Agendas struct {
+	*Reader
+	next *agendaCache
+}
+
+// AgendaBytes is the memory that the next timers take.
+func (s *Agendas) AgendaBytes() int64 { return s.next.bytes.Load() }
 
 // FirstCalls visits the earliest call of each agenda in each slice.
 func (s *Agendas) FirstCalls(visit func(service Agenda, slice ident.Slice, dueMs int64)) error {
@@ -136,16 +143,23 @@ func firingAt(it *disk.Iterator, dueEnd int) (f Firing, ageMs int64, err error) 
 
 // FirstDue visits the earliest timer of each slice that has one.
 func (s *Agendas) FirstDue(visit func(slice ident.Slice, dueMs int64)) error {
-	return s.checked(walk(s.DB, span(kindDue, s.desc.Range), func(it *disk.Iterator) error {
+	r := s.desc.Range
+	firsts := slices.Repeat([]int64{Never}, int(r.End-r.Start))
+	err := s.checked(walk(s.DB, span(kindDue, r), func(it *disk.Iterator) error {
 		for ok := it.First(); ok; ok = it.SeekGE(sliceSpan(kindDue, sliceOf(it.Key())).End) {
 			f, _, err := firingAt(it, sliceKeyLen+8)
 			if err != nil {
 				return err
 			}
+			firsts[sliceOf(it.Key())-r.Start] = f.DueMs
 			visit(sliceOf(it.Key()), f.DueMs)
 		}
 		return nil
 	}))
+	for i := 0; i < len(firsts) && err == nil; i++ {
+		s.next.fill(r.Start+ident.Slice(i), cachedAgenda{untilMs: firsts[i]}) // unless it has had any change
+	}
+	return err
 }
 
 // Due calls fire for all that an agenda has due in a slice from fromMs to nowMs,
@@ -155,8 +169,49 @@ func (s *Agendas) FirstDue(visit func(slice ident.Slice, dueMs int64)) error {
 // Otherwise timers that set themselves again in the past could stay ahead of the scan
 // for ever, and it would reach neither the later timers nor the other slices.
 func (s *Agendas) Due(agenda Agenda, slice ident.Slice, fromMs, nowMs int64, fire func(Firing)) (nextMs int64, err error) {
+	if agenda != Timers || nowMs == Never {
+		return s.readDue(agenda, slice, fromMs, nowMs, fire, nil)
+	}
+	due, nextMs, changes, covered := s.next.due(slice, fromMs, nowMs)
+	if !covered {
+		return s.readDue(agenda, slice, fromMs, nowMs, fire, func(it *disk.Iterator) error {
+			return s.readAhead(it, slice, cachedAgenda{fromMs: max(fromMs, nowMs+1), untilMs: Never, changes: changes})
+		})
+	} else if err := s.checked(nil); err != nil {
+		return Never, err
+	}
+	for _, f := range due {
+		fire(f)
+	}
+	return nextMs, nil
+}
+
+// readAhead fills the cache of a slice's timers, from where an iterator stands.
+func (s *Agendas) readAhead(it *disk.Iterator, slice ident.Slice, read cachedAgenda) error {
+	for ok, room := it.Valid(), s.next.room(); ok; ok = it.Next() {
+		f, _, err := firingAt(it, sliceKeyLen+8)
+		if err != nil {
+			return err
+		}
+		if read.rows = appendCachedRow(read.rows, it.Key()[sliceKeyLen:], f.SetAt); len(read.rows) > room {
+			read.untilMs = f.DueMs
+			break
+		}
+	}
+	if err := it.Error(); err != nil {
+		return err
+	}
+	s.next.fill(slice, read)
+	return nil
+}
+
+// readDue is [Agendas.Due] from the disk. It gives later, unless that is nil, an iterator at the first row that is not due, or at the end.
+func (s *Agendas) readDue(agenda Agenda, slice ident.Slice, fromMs, nowMs int64, fire func(Firing), later func(*disk.Iterator) error) (nextMs int64, err error) {
 	const page = 256
 	rest, began := agenda.from(slice, fromMs), s.AgeMs()
+	if later == nil {
+		later = func(*disk.Iterator) error { return nil }
+	}
 	nextMs = Never
 	for more := true; more; {
 		var due []Firing
@@ -169,7 +224,7 @@ func (s *Agendas) Due(agenda Agenda, slice ident.Slice, fromMs, nowMs int64, fir
 					return err
 				case f.DueMs > nowMs:
 					nextMs = min(nextMs, f.DueMs)
-					return nil
+					return later(it)
 				case ageMs > began:
 					nextMs = min(nextMs, f.DueMs)
 					continue
@@ -179,7 +234,7 @@ func (s *Agendas) Due(agenda Agenda, slice ident.Slice, fromMs, nowMs int64, fir
 				}
 				due = append(due, f)
 			}
-			return nil
+			return later(it)
 		}))
 		if err != nil {
 			return Never, err

@@ -70,6 +70,9 @@ func (g *Group) Stage(d *Draft) {
 	if len(d.items) > 0 || t.DropsItems {
 		g.after = append(g.after, a.unsavedItems.remember(d.items, t.DropsItems))
 	}
+	if slices.ContainsFunc(t.Writes, isOfAgenda) {
+		g.after = append(g.after, a.s.timers.follow(a.owner, t.Writes))
+	}
 	if d.erases {
 		g.after = append(g.after, a.s.afterErasure)
 	}

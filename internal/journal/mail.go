@@ -2,6 +2,7 @@ package journal
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/base/codec"
@@ -132,19 +133,17 @@ type Piece struct {
 // Answers are left out of it: no sequel is resumed twice, whatever its answerer has forgotten.
 func (d *Draft) receive(p Piece, at ident.Position, parked bool) (err error) {
 	from, number := p.From, p.Number
-	var old pb.Count
-	if absent := d.actor.absent; absent == nil || absent.stranger != from {
-		if _, err := d.actor.lookup(kindReceived, from, &old); err != nil {
-			return err
-		}
+	old, err := d.actor.received(from)
+	if err != nil {
+		return err
 	}
-	count := &pb.Count{Last: number, Position: old.Position, Unrecorded: old.Unrecorded + number - old.Last, Lost: old.Lost, Passed: old.Passed}
+	count := &pb.Count{Last: number, Position: old.Position, Unrecorded: old.Unrecorded + number - old.Last, Lost: old.Lost, Passed: slices.Clip(old.Passed)}
 	if number > old.Last+1 && d.actor.s.desc.Epoch > 0 {
 		count.Passed = append(count.Passed, &pb.Numbers{After: old.Last, Last: number - 1})
 	} else {
 		count.Lost += missing(old.Last, number)
 	}
-	count.Gap, count.BehindGap = d.actor.gapBefore(p, &old)
+	count.Gap, count.BehindGap = d.actor.gapBefore(p, old)
 	if at != 0 && p.Result == nil {
 		p.Record.Number, p.Root, p.Way = number, p.Scope.GetRoot(), wayOf(p.Scope, p.Cause)
 		p.Previous, p.Between = old.Position, count.Unrecorded-1
@@ -157,6 +156,20 @@ func (d *Draft) receive(p Piece, at ident.Position, parked bool) (err error) {
 	}
 	d.put(kindReceived, from, count)
 	return err
+}
+
+// received is the count of a sender's mail, which must not be changed. It is read once for a piece and its turn.
+func (a *Actor) received(from string) (*pb.Count, error) {
+	if known := a.absent; known != nil && known.count != nil && known.sender == from {
+		return known.count, nil
+	}
+	count := new(pb.Count)
+	if _, err := a.lookup(kindReceived, from, count); err != nil {
+		return nil, err
+	}
+	known := a.absences()
+	known.sender, known.count = from, count
+	return count, nil
 }
 
 // holdBehind has a sender's later mail wait behind a piece that is parked, or with nil ends that.
@@ -200,11 +213,9 @@ const (
 // Expects judges a sender's mail by its number. oldest says that the sender has
 // no earlier mail for this actor.
 func (a *Actor) Expects(from string, number uint64, oldest bool) (Standing, error) {
-	var count pb.Count
-	if found, err := a.lookup(kindReceived, from, &count); err != nil {
+	count, err := a.received(from)
+	if err != nil {
 		return Early, err
-	} else if !found {
-		a.absences().stranger = from
 	}
 	recovered := number/seriesNumbers > count.Last/seriesNumbers || a.s.desc.Epoch > 0
 	switch {

@@ -57,6 +57,8 @@ type Config struct {
 	Checker *IndexChecker
 	// FeedBudget is the bytes that the [feedTail] may take just now; none if nil.
 	FeedBudget func() int64
+	// AgendaBudget is the same for the [agendaCache].
+	AgendaBudget func() int64
 	// ClusterVersion is the newest that every member is known to speak; [Version] if nil.
 	ClusterVersion func() uint32
 	// TokenFloor is for [leastToken]. It may be nil.
@@ -128,15 +130,15 @@ func Fence(ctx context.Context, c Config) (*Session, error) {
 func newSession(t *tenure) *Session {
 	r := &Reader{tenure: t, schemas: &schemas{slices: t.desc.Range}}
 	w := &Appender{tenure: t, backupEpoch: t.meta.Load().BackupEpoch}
-	both := access{t, r, w}
-	s := &Session{tenure: t, Reader: r, Appender: w, Agendas: &Agendas{r}, Browser: &Browser{r}, Outboxes: &Outboxes{both}}
+	both, timers := access{t, r, w}, newAgendaCache(t.desc.Range, t.AgendaBudget)
+	s := &Session{tenure: t, Reader: r, Appender: w, Agendas: &Agendas{r, timers}, Browser: &Browser{r}, Outboxes: &Outboxes{both}}
 	s.Feed = &Feed{Reader: r}
 	s.Sweeps = &Sweeps{access: both}
 	s.Indexing = &Indexing{access: both, sweeps: s.Sweeps}
 	s.Maintenance = &Maintenance{access: both, forget: s.tail.clear, erased: make(chan struct{}, 1)}
 	s.MailRecovery = &MailRecovery{both, s.Outboxes}
 	s.MailWitness = &MailWitness{s.MailRecovery}
-	s.Activator = &Activator{access: both, afterErasure: s.noteErasure, oldValues: s.progressOf(sweepOldValues)}
+	s.Activator = &Activator{access: both, timers: timers, afterErasure: s.noteErasure, oldValues: s.progressOf(sweepOldValues)}
 	w.observers = []observer{s.Feed, r.schemas}
 	return s
 }
