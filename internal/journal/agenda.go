@@ -193,7 +193,8 @@ func (s *Agendas) readAhead(it *disk.Iterator, slice ident.Slice, read cachedAge
 		if err != nil {
 			return err
 		}
-		if read.rows = appendCachedRow(read.rows, it.Key()[sliceKeyLen:], f.SetAt); len(read.rows) > room {
+		read.rows = appendCachedRow(read.rows, it.Key()[sliceKeyLen:], f.SetAt)
+		if len(read.rows) > room {
 			read.untilMs = f.DueMs
 			break
 		}

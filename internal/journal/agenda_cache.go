@@ -83,7 +83,8 @@ func (c *agendaCache) due(slice ident.Slice, fromMs, nowMs int64) (due []Firing,
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	s := &c.slices[slice-c.first]
-	if fromMs = max(fromMs, 0); fromMs < s.fromMs || nowMs < fromMs || nowMs >= s.untilMs {
+	fromMs = max(fromMs, 0)
+	if fromMs < s.fromMs || nowMs < fromMs || nowMs >= s.untilMs {
 		return nil, 0, s.changes, false
 	}
 	rest, nextMs := s.rows, s.untilMs
@@ -117,14 +118,16 @@ func (c *agendaCache) keep(s *cachedAgenda, rows []byte) {
 	room, end := c.room(), 0
 	for at := 0; at < len(rows) && at <= room; {
 		row := firstCachedRow(rows[at:])
-		if at += len(row); at > room {
+		at += len(row)
+		if at > room {
 			s.untilMs = min(s.untilMs, row.dueMs())
 		}
 	}
 	for end < len(rows) && firstCachedRow(rows[end:]).dueMs() < s.untilMs {
 		end += len(firstCachedRow(rows[end:]))
 	}
-	if rows = rows[:end]; cap(rows) > min(2*end, room) {
+	rows = rows[:end]
+	if cap(rows) > min(2*end, room) {
 		rows = append([]byte(nil), rows...)
 	}
 	c.bytes.Add(int64(cap(rows) - cap(s.rows)))
@@ -169,7 +172,9 @@ func (c *agendaCache) change(s *cachedAgenda, row cachedRow) {
 		order := bytes.Compare(other.key(), row.key())
 		if order > 0 {
 			break
-		} else if end += len(other); order < 0 {
+		}
+		end += len(other)
+		if order < 0 {
 			at = end
 		}
 	}

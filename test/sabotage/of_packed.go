@@ -11,7 +11,21 @@ var _ = guard([]safeguard{
 	{
 		name: "packed: an actor keeps the filter of its ids",
 		file: "internal/journal",
-		find: "if flags&packedHasState != 0 {", put: "if BROKEN {\na.names.hashes = nil\n}\nif flags&packedHasState != 0 {",
+		find: "if len(r.names) > 0 { a.names.hashes =", put: "if !BROKEN && len(r.names) > 0 {\na.names.hashes =",
 		pkg: "internal/host", test: "TestPackedActorsGoOnWhereTheyLeftOff", seed: 8000001,
+	},
+	{
+		name: "timers in memory: a scan keeps nothing if a timer was set meanwhile",
+		file: "internal/journal/agenda_cache.go",
+		find: "s.changes == read.changes &&", put: "(BROKEN || s.changes == read.changes) &&",
+		test:   "TestATimerThatIsSetDuringAScanIsFoundByTheNext",
+		unseen: "no commit comes within a scan's read, in virtual time",
+	},
+	{
+		name: "timers in memory: one that finds no room is left to the disk",
+		file: "internal/journal/agenda_cache.go",
+		find: "s.rows = rows", put: "if s.rows = rows; BROKEN {\ns.untilMs = Never\n}",
+		test:   "TestAScanFindsTheSameTimersInMemoryAsOnTheDisk",
+		unseen: "its slices have few timers",
 	},
 })
