@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
-	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
@@ -143,21 +142,19 @@ func firingAt(it *disk.Iterator, dueEnd int) (f Firing, ageMs int64, err error) 
 
 // FirstDue visits the earliest timer of each slice that has one.
 func (s *Agendas) FirstDue(visit func(slice ident.Slice, dueMs int64)) error {
-	r := s.desc.Range
-	firsts := slices.Repeat([]int64{Never}, int(r.End-r.Start))
-	err := s.checked(walk(s.DB, span(kindDue, r), func(it *disk.Iterator) error {
+	err := s.checked(walk(s.DB, span(kindDue, s.desc.Range), func(it *disk.Iterator) error {
 		for ok := it.First(); ok; ok = it.SeekGE(sliceSpan(kindDue, sliceOf(it.Key())).End) {
 			f, _, err := firingAt(it, sliceKeyLen+8)
 			if err != nil {
 				return err
 			}
-			firsts[sliceOf(it.Key())-r.Start] = f.DueMs
+			s.next.fill(sliceOf(it.Key()), cachedAgenda{untilMs: f.DueMs}) // unless it has had any change
 			visit(sliceOf(it.Key()), f.DueMs)
 		}
 		return nil
 	}))
-	for i := 0; i < len(firsts) && err == nil; i++ {
-		s.next.fill(r.Start+ident.Slice(i), cachedAgenda{untilMs: firsts[i]}) // unless it has had any change
+	if err == nil {
+		s.next.othersAreEmpty()
 	}
 	return err
 }

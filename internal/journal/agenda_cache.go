@@ -12,8 +12,12 @@ import (
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 )
 
-// maxCachedAgenda is in bytes for each slice, and enough for some eight timers.
-const maxCachedAgenda = 512
+const (
+	// maxCachedAgenda is in bytes for each slice, and enough for some eight timers.
+	maxCachedAgenda = 512
+	// cachedAgendaBytes is what a slice takes beside its rows.
+	cachedAgendaBytes = 80
+)
 
 // agendaCache has the next few rows of each slice's [Timers]. To open an iterator of the store and seek
 // costs as much as two turns, and would otherwise be done for nearly every timer.
@@ -23,12 +27,13 @@ const maxCachedAgenda = 512
 // answer, on which the host is told of a new timer, and in the order of the log. What has been read from the disk is
 // kept only if no change was taken in meanwhile, since it might lack that one.
 type agendaCache struct {
-	first  ident.Slice
+	width  int64        // in slices
 	budget func() int64 // nil keeps no rows
 	bytes  atomic.Int64
 
 	mu     sync.Mutex
-	slices []cachedAgenda
+	slices map[ident.Slice]*cachedAgenda
+	others cachedAgenda // which have had no change
 }
 
 // cachedAgenda is a slice's rows that are due from fromMs on, and before untilMs. The zero value covers no time.
@@ -66,7 +71,25 @@ func (r cachedRow) firing() Firing {
 }
 
 func newAgendaCache(r ident.Range, budget func() int64) *agendaCache {
-	return &agendaCache{first: r.Start, budget: budget, slices: make([]cachedAgenda, r.End-r.Start)}
+	return &agendaCache{width: int64(r.End - r.Start), budget: budget, slices: map[ident.Slice]*cachedAgenda{}}
+}
+
+// of needs the lock.
+func (c *agendaCache) of(slice ident.Slice) *cachedAgenda {
+	s := c.slices[slice]
+	if s == nil {
+		s = new(c.others)
+		c.slices[slice] = s
+		c.bytes.Add(cachedAgendaBytes)
+	}
+	return s
+}
+
+// othersAreEmpty is for a caller that has read the whole agenda, and has filled in each slice that had a row.
+func (c *agendaCache) othersAreEmpty() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.others.untilMs = Never
 }
 
 // room is how many bytes of rows a slice may have.
@@ -74,7 +97,7 @@ func (c *agendaCache) room() int {
 	if c.budget == nil {
 		return 0
 	}
-	return int(min(c.budget()/int64(len(c.slices)), maxCachedAgenda))
+	return int(min(c.budget()/c.width, maxCachedAgenda))
 }
 
 // due is [Agendas.Due], if the cache covers those times. It then forgets them.
@@ -82,7 +105,7 @@ func (c *agendaCache) room() int {
 func (c *agendaCache) due(slice ident.Slice, fromMs, nowMs int64) (due []Firing, nextMs int64, changes uint64, covered bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	s := &c.slices[slice-c.first]
+	s := c.of(slice)
 	fromMs = max(fromMs, 0)
 	if fromMs < s.fromMs || nowMs < fromMs || nowMs >= s.untilMs {
 		return nil, 0, s.changes, false
@@ -107,7 +130,7 @@ func (c *agendaCache) due(slice ident.Slice, fromMs, nowMs int64) (due []Firing,
 func (c *agendaCache) fill(slice ident.Slice, read cachedAgenda) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if s := &c.slices[slice-c.first]; s.changes == read.changes && read.fromMs >= s.fromMs {
+	if s := c.of(slice); s.changes == read.changes && read.fromMs >= s.fromMs {
 		s.fromMs, s.untilMs = read.fromMs, read.untilMs
 		c.keep(s, read.rows)
 	}
@@ -155,7 +178,7 @@ func (c *agendaCache) follow(o owner, writes []*pb.Write) (settled func(error)) 
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		for rest := changes; len(rest) > 0; rest = rest[len(firstCachedRow(rest)):] {
-			c.change(&c.slices[o.slice-c.first], firstCachedRow(rest))
+			c.change(c.of(o.slice), firstCachedRow(rest))
 		}
 	}
 }

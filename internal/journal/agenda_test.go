@@ -105,7 +105,7 @@ func TestAScanFindsTheSameTimersInMemoryAsOnTheDisk(t *testing.T) {
 					if tt.check(fromMs, nowMs) {
 						reads++
 					}
-					if kept := tt.session.AgendaBytes(); kept > 2*room {
+					if kept := tt.session.AgendaBytes(); kept > 100+2*room {
 						t.Fatalf("%d bytes are kept", kept)
 					}
 				}

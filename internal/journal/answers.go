@@ -2,6 +2,7 @@ package journal
 
 import (
 	"cmp"
+	"runtime"
 	"sync"
 )
 
@@ -31,8 +32,20 @@ func (a *answers) add(b *batch) {
 	case b.turns <= fewAnswers:
 		a.work(b)
 	default:
-		go a.work(b)
+		go func() {
+			growStack()
+			a.work(b)
+		}()
 	}
+}
+
+// growStack gives a new goroutine the stack that answering needs. Go would otherwise double that
+// several times from deep within, and walk all of its frames each time.
+//
+//go:noinline
+func growStack() {
+	var room [10 << 10]byte
+	runtime.KeepAlive(&room)
 }
 
 func (a *answers) work(b *batch) {
