@@ -21,6 +21,12 @@ var _ = guard([]safeguard{
 		test: "TestEachAnswerLeavesAConnectionItsWholeIdleTime", unseen: "it costs only a connection",
 	},
 	{
+		name: "express: the unread rest of a body is no request",
+		file: "internal/gateway/express",
+		find: "if body.missing > 0 {", put: "if !BROKEN && body.missing > 0 {",
+		test: "TestALongBodyIsTheHandlersToRead", unseen: "the gateway reads every body, or hangs up",
+	},
+	{
 		name: "gather: nothing waits for company at a low rate",
 		file: "internal/gateway/router/gather.go",
 		find: "return g.count > worthGathering", put: "return BROKEN || g.count > worthGathering",

@@ -1,5 +1,5 @@
 // Package express is a short cut through net/http for the one kind of request
-// that a node gets by the ten thousand: small, plain, and all there at once.
+// that a node gets by the ten thousand: plain, and with a head that is all there at once.
 //
 // For every request net/http starts a goroutine to watch the connection, stops it
 // again, moves several deadlines, and builds a new context, header and response.
@@ -8,10 +8,10 @@
 //
 // So a connection starts here. If one read yields exactly one request, in the
 // narrow form that [parser.parse] knows, the server's handler is called with it.
-// The rest of a body may follow within moments. At the first thing that is anything
-// else, the connection and the bytes just read go to net/http, for good. This package
-// therefore never waits long for part of a request, and never rejects one: all that is
-// slow, odd or hostile meets the standard library, as if we were not here.
+// The rest of a small body may follow within moments, and a long one is the handler's
+// to read. At the first thing that is anything else, the connection and the bytes just
+// read go to net/http, for good. This package therefore never waits long for part of a
+// request, and never rejects one: all that is odd meets the standard library, as if we were not here.
 package express
 
 import (
@@ -30,7 +30,7 @@ import (
 const (
 	// ownBuffer is what each connection keeps for its requests, and so bounds a head.
 	ownBuffer = 4 << 10
-	// maxRequest is the size of the largest request, head and body, that is served here.
+	// maxRequest is the size of the largest request, head and body, that is read before its handler is called.
 	maxRequest = 16 << 10
 	// bodyGrace is how long a body may trail its head. Many clients write the two apart.
 	bodyGrace = 10 * time.Millisecond
@@ -49,6 +49,7 @@ type Lane struct {
 
 	mu        sync.Mutex
 	conns     map[net.Conn]context.CancelFunc
+	receiving map[net.Conn]bool // those whose handlers read a [longBody]
 	accepting sync.WaitGroup
 	emptied   chan struct{} // closed once the lane is closed and has no connections
 }
@@ -64,12 +65,13 @@ type accepted struct {
 // IdleTimeout; the last three must be set. It takes ConnState for itself.
 // takes picks the requests whose handler
 // ends by itself, since it will not hear that its client has left. That handler
-// must keep neither the request nor its header, and must set the Content-Type.
+// must keep neither the request nor its header, must set the Content-Type, and must
+// set a deadline before it reads a body that has no method Arrived.
 func New(inner net.Listener, server *http.Server, takes func(*http.Request) bool) *Lane {
 	l := &Lane{
 		Listener: inner, server: server, takes: takes,
 		yielded: make(chan accepted), closed: make(chan struct{}), emptied: make(chan struct{}),
-		conns: map[net.Conn]context.CancelFunc{},
+		conns: map[net.Conn]context.CancelFunc{}, receiving: map[net.Conn]bool{},
 	}
 	l.recallStrays(server)
 	limitHeads(server)
@@ -96,7 +98,9 @@ func (l *Lane) Close() error {
 	}
 	close(l.closed)
 	for c := range l.conns {
-		_ = c.SetReadDeadline(time.Now())
+		if !l.receiving[c] {
+			_ = c.SetReadDeadline(time.Now())
+		}
 	}
 	if len(l.conns) == 0 {
 		close(l.emptied)
@@ -208,6 +212,13 @@ func (l *Lane) serve(ctx context.Context, c net.Conn) (rest net.Conn) {
 		if missing > 0 && n+missing <= maxRequest {
 			data, w.renewed = readMore(c, data, missing), time.Time{}
 			r, _ = p.parse(data)
+		} else if missing > 0 && l.takes(p.request) {
+			arrived := data[n-int(p.request.ContentLength)+missing:]
+			if !l.serveLong(w, p.request, &longBody{c, arrived, missing}) {
+				return nil
+			}
+			headBy = time.Time{}
+			continue
 		}
 		if r == nil || !l.takes(r) {
 			_ = c.SetDeadline(time.Time{})
@@ -220,6 +231,28 @@ func (l *Lane) serve(ctx context.Context, c net.Conn) (rest net.Conn) {
 		headBy = time.Time{}
 	}
 	return nil
+}
+
+// serveLong reports whether another request may follow. None may unless this one's body has been read to its end.
+func (l *Lane) serveLong(w *response, r *http.Request, body *longBody) bool {
+	l.setReceiving(body.conn, true)
+	defer l.setReceiving(body.conn, false)
+	r.Body, w.receiving = body, true
+	l.server.Handler.ServeHTTP(w, r)
+	if body.missing > 0 {
+		w.header.Set("Connection", "close")
+	}
+	return w.finish()
+}
+
+func (l *Lane) setReceiving(c net.Conn, receiving bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if receiving {
+		l.receiving[c] = true
+	} else {
+		delete(l.receiving, c)
+	}
 }
 
 // tlsUnder returns the TLS that a connection is or wraps, or nil.
@@ -252,7 +285,7 @@ type rewound struct {
 
 	pastHead atomic.Bool // of the current request
 	lines    int         // read for that head
-	small    int         // requests in a row that would have suited the lane
+	plain    int         // requests in a row that would have suited the lane
 }
 
 func (c *rewound) Read(p []byte) (int, error) {

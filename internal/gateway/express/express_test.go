@@ -26,7 +26,24 @@ const (
 
 // echo answers with who served the request, and its body.
 func echo(w http.ResponseWriter, r *http.Request) {
-	body, _ := io.ReadAll(r.Body)
+	switch controller := http.NewResponseController(w); r.URL.Path {
+	case "/impatient":
+		_ = controller.SetReadDeadline(time.Now().Add(3 * time.Second))
+	case "/unread", "/drained":
+		_ = controller.SetReadDeadline(time.Now().Add(3 * time.Second))
+		w.Header().Set("Content-Type", "text/plain")
+		w.Header().Set("Content-Length", "2")
+		_, _ = io.WriteString(w, "no")
+		if r.URL.Path == "/drained" {
+			_ = controller.Flush()
+			_, _ = io.Copy(io.Discard, r.Body)
+		}
+		return
+	}
+	body, err := io.ReadAll(r.Body)
+	if err != nil {
+		body = []byte("cut short")
+	}
 	answer := "lane " + string(body)
 	if r.Context().Value(http.ServerContextKey) != nil {
 		answer = "standard " + string(body)
@@ -183,6 +200,51 @@ func TestABodyThatFollowsAtOnceStaysInTheLane(t *testing.T) {
 	})
 }
 
+func TestALongBodyIsTheHandlersToRead(t *testing.T) {
+	long := strings.Repeat(post("/", "smuggled"), 2000)
+	inParts := func(path string) (first, rest string) {
+		request := post(path, long)
+		return request[:len(request)/2], request[len(request)/2:]
+	}
+	withLane(t, func(_ *express.Lane, dial func() *client) {
+		c := dial()
+		for _, path := range []string{"/", "/impatient"} {
+			first, rest := inParts(path)
+			c.send(first, rest+post("/", "next")).expect(200, "lane "+long)
+			c.expect(200, "lane next")
+		}
+		c.send(post("/impatient", long)).expect(200, "lane "+long)
+		c.expectHangUp(idleTime - time.Second)
+
+		first, rest := inParts("/drained")
+		c = dial()
+		c.send(first).expect(200, "no")
+		c.send(rest, post("/", "next")).expect(200, "lane next")
+		c.send(first).expect(200, "no")
+		c.expectHangUp(2 * time.Second)
+
+		first, _ = inParts("/impatient")
+		c = dial().send(first)
+		if !c.expect(200, "lane cut short").Close {
+			t.Error("the answer to a late body does not say that it is the last")
+		}
+		c.expectHangUp(0)
+
+		c = dial().send(post("/unread", long))
+		c.expect(200, "no")
+		if rest, _ := io.ReadAll(c.in); len(rest) > 0 {
+			t.Errorf("an unread body was answered with %.80q", rest)
+		}
+	})
+	withLane(t, func(lane *express.Lane, dial func() *client) {
+		first, rest := inParts("/")
+		c := dial().send(first)
+		lane.Close()
+		c.send(rest).expect(200, "lane "+long)
+		c.expectHangUp(0)
+	})
+}
+
 func TestAllElseGoesToTheStandardServerWithNoByteLost(t *testing.T) {
 	withLane(t, func(_ *express.Lane, dial func() *client) {
 		request, long := post("/", "body"), strings.Repeat("x", 17_000)
@@ -193,7 +255,7 @@ func TestAllElseGoesToTheStandardServerWithNoByteLost(t *testing.T) {
 			c.send(request).expect(200, "standard body")
 		}
 		dial().send(post("/other", "")).expect(200, "standard ")
-		dial().send(post("/", long)).expect(200, "standard "+long)
+		dial().send(post("/other", long)).expect(200, "standard "+long)
 		c := dial().send(post("/", "1") + post("/", "2"))
 		c.expect(200, "standard 1")
 		c.expect(200, "standard 2")

@@ -37,7 +37,7 @@ func newParser(ctx context.Context, remote string) *parser {
 // lines that end with CRLF, no field twice, and no field that changes how the
 // connection works. FuzzParse holds the result to be what net/http would have made.
 //
-// If all that is wrong is that the body has not ended, missing is how much of it is to come.
+// If all that is wrong is that the body has not ended, missing is how much of it is to come, and p.request has the head.
 func (p *parser) parse(data []byte) (r *http.Request, missing int) {
 	end := bytes.Index(data, []byte("\r\n\r\n"))
 	if end < 0 {
@@ -93,7 +93,7 @@ func (p *parser) parseFields(fields string) bool {
 			r.Host = value
 			continue
 		case "Content-Length":
-			length, err := strconv.ParseUint(value, 10, 16)
+			length, err := strconv.ParseUint(value, 10, 30)
 			if err != nil {
 				return false
 			}

@@ -40,6 +40,8 @@ type response struct {
 	begun    bool      // the head has left
 	chunked  bool      // it left before the body's length was known
 	failed   bool
+
+	receiving bool // the request has a [longBody], so the deadline for reading is the handler's
 }
 
 func (w *response) Header() http.Header { return w.header }
@@ -77,15 +79,23 @@ func (w *response) SetWriteDeadline(t time.Time) error {
 	return nil
 }
 
-// These are too. They have nothing to do when the request has come whole.
+// SetReadDeadline is too. It has nothing to do when the request has come whole.
+func (w *response) SetReadDeadline(t time.Time) error {
+	if w.receiving {
+		return w.conn.SetReadDeadline(t)
+	}
+	return nil
+}
 
-func (w *response) SetReadDeadline(time.Time) error { return nil }
-func (w *response) EnableFullDuplex() error         { return nil }
+// EnableFullDuplex is too. An answer never waits for its request's body here.
+func (w *response) EnableFullDuplex() error { return nil }
 
-// Flush sends what there is of a body whose length is not declared. The rest then goes in chunks.
+// Flush sends what there is. If the body's length is not declared, the rest then goes in chunks.
 func (w *response) Flush() {
 	if !w.begun && w.header["Content-Length"] == nil {
 		w.chunked, w.held = true, appendChunk(nil, w.held)
+		w.begin()
+	} else if !w.begun {
 		w.begin()
 	} else if w.chunked && !w.failed && len(w.held) > 0 {
 		_, err := w.conn.Write(w.held)
@@ -134,15 +144,21 @@ func (w *response) begin() {
 	b.WriteString("\r\n")
 	b.Write(w.held)
 
-	if now.Sub(w.renewed) >= w.patience/renewals {
-		w.renewed = now
-		_ = w.conn.SetDeadline(now.Add(w.patience + w.patience/renewals))
+	if w.receiving {
+		_ = w.conn.SetWriteDeadline(now.Add(w.patience))
+	} else if now.Sub(w.renewed) >= w.patience/renewals {
+		w.renew(now)
 	}
 	if !w.deadline.IsZero() {
 		_ = w.conn.SetWriteDeadline(w.deadline)
 	}
 	_, err := w.conn.Write(b.Bytes())
 	w.begun, w.failed = true, err != nil
+}
+
+func (w *response) renew(now time.Time) {
+	w.renewed = now
+	_ = w.conn.SetDeadline(now.Add(w.patience + w.patience/renewals))
 }
 
 // writeFields is [http.Header.Write] for names that are valid, in no order.
@@ -176,6 +192,10 @@ func (w *response) finish() bool {
 	}
 	if !w.deadline.IsZero() {
 		w.renewed = time.Time{}
+	}
+	if w.receiving {
+		w.receiving = false
+		w.renew(time.Now())
 	}
 	w.status, w.deadline, w.begun, w.chunked = 0, time.Time{}, false, false
 	return again
