@@ -121,11 +121,16 @@ func setAfter(s *api.Send, ids []string) *api.Error {
 }
 
 func checkAfter(s *api.Send) *api.Error {
-	for _, id := range s.AfterIDs() {
-		if !api.ValidID(id) {
-			return errAfterID
-		} else if id == s.ID {
-			return invalid("a message cannot come after itself: after (%s) names an earlier message's id", api.HeaderAfter)
+	if s.After == "" {
+		return nil
+	}
+	for _, ids := range [][]string{{s.After}, s.MoreAfter} {
+		for _, id := range ids {
+			if !api.ValidID(id) {
+				return errAfterID
+			} else if id == s.ID {
+				return invalid("a message cannot come after itself: after (%s) names an earlier message's id", api.HeaderAfter)
+			}
 		}
 	}
 	return nil

@@ -197,17 +197,17 @@ func (w *worker) countHung(delta int) {
 }
 
 // handle runs a job's handler.
-func (w *worker) handle(a *activation, j *job, in app.Input) (app.Output, error) {
+func (w *worker) handle(a *activation, j *job, handler *app.Handler, in *app.Input) (app.Output, error) {
 	if a.typ.Remote != nil {
-		return a.handleInWorker(j, in)
+		return a.handleInWorker(j, *in)
 	}
 	hangs, resting := a.shard.hung.look(a.actor, j)
 	if j.slow = resting && j.parked == nil; j.slow { // a parked one is seldom tried, and must get its chance
 		return app.Output{}, errors.New("it is still running from an earlier try")
 	}
 	in.Renew = w.renew
-	w.call = j.call(invoke.Code{Role: invoke.Handler, Name: a.typ.Name, Part: j.message}, in)
-	w.call.Hung, w.call.Redate, w.job = hangs, w.redate, j
+	w.call = j.call(invoke.Code{Role: invoke.Handler, Name: a.typ.Name, Part: j.message}, *in)
+	w.call.Handler, w.call.Hung, w.call.Redate, w.job = handler, hangs, w.redate, j
 	r, err := w.run(a.shard, j)
 	if invoke.Is(err, invoke.Overran) { // in a worker process
 		j.slow = true

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/singleflight"
 
@@ -25,6 +26,8 @@ type Reader struct {
 	schemas   *schemas
 	inherited []kind             // the partitions of inheritedRing in which the shard has rows
 	positions singleflight.Group // see [Reader.Reached]
+
+	receiptsIn atomic.Pointer[eraKinds] // see [Reader.receiptKinds]
 }
 
 // bounded runs a read of rows that may be large. It must wait for nothing but the disk.

@@ -21,9 +21,19 @@ var _, _, _ = [1]int{}[kindReceipt-disk.KindReceipt], [1]int{}[kindReceived-disk
 
 func (k kind) isReceipt() bool { return k == kindReceipt || inheritedRing.has(k) || receiptRing.has(k) }
 
-// receiptKinds lists where a saved receipt may be, the likeliest first.
+// receiptKinds lists where a saved receipt may be, the likeliest first. The list must not be changed.
 func (s *Reader) receiptKinds() []kind {
-	return slices.Concat([]kind{kindReceipt}, s.inherited, receiptRing.live(s.proposedEras().current))
+	era, known := s.proposedEras().current, s.receiptsIn.Load()
+	if known == nil || known.era != era {
+		known = &eraKinds{era, slices.Concat([]kind{kindReceipt}, s.inherited, receiptRing.live(era))}
+		s.receiptsIn.Store(known)
+	}
+	return known.kinds
+}
+
+type eraKinds struct {
+	era   uint32
+	kinds []kind
 }
 
 // inheritedKinds lists the partitions of [inheritedRing] that are worth a search. None gains a row after a fence.

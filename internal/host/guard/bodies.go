@@ -40,7 +40,7 @@ func (r *readers) admit(ctx context.Context, p invoke.Program, c *invoke.Call) b
 	if r == nil || c.Role != invoke.Handler || c.Input.Stored {
 		return true
 	}
-	h := p.Types[c.Name].Handlers[c.Part]
+	h := p.HandlerOf(c)
 	if !h.Unmarshals {
 		return true
 	}

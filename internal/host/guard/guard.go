@@ -36,6 +36,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/base/env"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	pb "github.com/keelhaul/keelhaul/internal/host/guard/guardpb"
@@ -73,6 +74,8 @@ type Guard struct {
 	overruns *overruns
 	readers  *readers // nil if bodies need no place
 	gates    *admission.Gates[invoke.Code]
+	// handlerGates has [Guard.gateOf] each handler, since every turn needs one.
+	handlerGates map[*app.Handler]*admission.Gate
 
 	// A handler's crash must not fail a provider's attempt. And a suspect, which is a call that goes to a worker for
 	// what it or its like has done, must not hold up all others each time that it is tried.
@@ -131,6 +134,12 @@ func Open(c Config) *Guard {
 			return 0
 		},
 	)
+	g.handlerGates = map[*app.Handler]*admission.Gate{}
+	for _, typ := range c.Program.Types {
+		for message, handler := range typ.Handlers {
+			g.handlerGates[handler] = g.gateOf(invoke.Code{Role: invoke.Handler, Name: typ.Name, Part: message})
+		}
+	}
 	g.peers = &peers{ledger: g.ledger, self: c.Self, shards: c.Shards, ask: c.Ask}
 	g.common = newPools(c.Launch, func() { g.ledger.note(&pb.Incident{Kind: pb.Incident_CRASH}) })
 	g.suspects = newPools(c.Launch, nil)
@@ -170,11 +179,13 @@ func (g *Guard) Divert(ctx context.Context, c *invoke.Call, timeout time.Duratio
 // Pace comes before [Guard.Divert], and has a call that is for the node wait at its code's gate. It returns the gate
 // that must be left after the call, which may be nil, and how long it has waited. It fails only with ctx.
 func (g *Guard) Pace(ctx context.Context, c *invoke.Call) (_ *admission.Gate, waited time.Duration, _ error) {
-	if g.gates == nil || g.cfg.Program.InWorker(c.Code) || g.cfg.Launch != nil && g.poolsFor(c) != nil {
-		return nil, 0, nil
+	gate, known := g.handlerGates[c.Handler]
+	if !known {
+		gate = g.gateOf(c.Code)
 	}
-	gate := g.gates.Of(c.Code)
-	if gate.TryEnter() {
+	if gate == nil || g.cfg.Launch != nil && g.poolsFor(c) != nil {
+		return nil, 0, nil
+	} else if gate.TryEnter() {
 		return gate, 0, nil
 	}
 	began := time.Now()
@@ -186,6 +197,14 @@ func (g *Guard) Pace(ctx context.Context, c *invoke.Call) (_ *admission.Gate, wa
 		gate = nil
 	}
 	return gate, time.Since(began), nil
+}
+
+// gateOf returns nil for code that needs none here.
+func (g *Guard) gateOf(code invoke.Code) *admission.Gate {
+	if g.cfg.Program.InWorker(code) {
+		return nil
+	}
+	return g.gates.Of(code)
 }
 
 // poolsFor returns nil if the call's code may run in the node.

@@ -58,6 +58,8 @@ func (c Code) String() string {
 // Call is one call of a piece of code.
 type Call struct {
 	Code
+	// Handler, unless nil, is the one that Code names in this process, and spares each step a look for that.
+	Handler *app.Handler
 	// Input is all that a handler gets. A view needs its State, and a provider its Body.
 	Input app.Input
 	Key   string    // a provider's idempotency key
@@ -103,6 +105,14 @@ func (p Program) Has(c Code) bool {
 	return true
 }
 
+// HandlerOf is for a call in that role.
+func (p Program) HandlerOf(c *Call) *app.Handler {
+	if c.Handler != nil {
+		return c.Handler
+	}
+	return p.Types[c.Name].Handlers[c.Part]
+}
+
 // AttemptContext is the context for a provider's call. It ends with the service's timeout, or at an earlier deadline
 // unless that is zero.
 func (p Program) AttemptContext(ctx context.Context, c Code, deadline time.Time) (context.Context, context.CancelFunc) {
@@ -125,7 +135,7 @@ func (p Program) Run(ctx context.Context, c *Call) (r Return, err error) {
 	}()
 	switch c.Role {
 	case Handler:
-		if h := p.Types[c.Name].Handlers[c.Part]; !c.BodyOnly {
+		if h := p.HandlerOf(c); !c.BodyOnly {
 			r.Output, err = h.Run(c.Input)
 		} else {
 			r.Output.Identity = h.Identify(c.Input, c.Schema)
