@@ -2,9 +2,12 @@ package host
 
 import (
 	"cmp"
+	"fmt"
+	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/admission"
@@ -66,8 +69,54 @@ func (sh *shard) unlock() {
 	}
 	l := sh.ready.laneToStart(sh)
 	if sh.mu.Unlock(); l != nil {
+		if laneEvery := modes[mode.Load()]; laneEvery > 0 {
+			tick.mu.Lock()
+			if tick.l = append(tick.l, l); len(tick.l) == 1 {
+				time.AfterFunc(laneEvery, func() {
+					tick.mu.Lock()
+					all := tick.l
+					tick.l = nil
+					tick.mu.Unlock()
+					for _, l := range all {
+						sh.workers.start(l)
+					}
+				})
+			}
+			tick.mu.Unlock()
+			return
+		}
 		sh.workers.start(l)
 	}
+}
+
+var modes = []time.Duration{0, 500 * time.Microsecond, time.Millisecond, 2 * time.Millisecond}
+var mode atomic.Int32
+
+func init() {
+	go func() {
+		time.Sleep(6 * time.Second)
+		var cpu [4]int64
+		read := func() int64 {
+			var r syscall.Rusage
+			syscall.Getrusage(0, &r)
+			return r.Utime.Nano() + r.Stime.Nano()
+		}
+		for i := range 192 {
+			m := (int(time.Now().UnixMilli()/100)*7/5 + 0*i) % 4
+			m = int(time.Now().UnixMilli()/100) % 4
+			mode.Store(int32(m))
+			a := read()
+			time.Sleep(time.Until(time.Now().Truncate(100 * time.Millisecond).Add(100 * time.Millisecond)))
+			cpu[m] += read() - a
+		}
+		f, _ := os.OpenFile("/tmp/sp/modes.txt", os.O_APPEND|os.O_CREATE|os.O_WRONLY, 0o644)
+		fmt.Fprintln(f, cpu[0]/1e6, cpu[1]/1e6, cpu[2]/1e6, cpu[3]/1e6)
+	}()
+}
+
+var tick struct {
+	mu sync.Mutex
+	l  []*lane
 }
 
 // accept puts jobs in an actor's mailbox, activating it if need be, or turns
