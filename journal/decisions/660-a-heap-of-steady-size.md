@@ -29,7 +29,7 @@ The heap grows only once it is under 3.3 times what is live, and to no more than
 
 ## The answers
 
-Old is 44ae621b, and new is that with the first form of the change. 100 million shipments were stored, and 250,000 events a second offered, with a zone cut off for 90 s. All were served, and no answer was wrong.
+Old is 44ae621b, and new is b3d4074b, the first form of the change. 100 million shipments were stored, and 250,000 events a second offered, with a zone cut off for 90 s. All were served, and no answer was wrong.
 Before each run the first touch was timed again, and was as dear as on a new machine. Each cell has the first set of machines, and then the second. Latencies are of the median load.
 
 | | Old | New |
@@ -67,6 +67,16 @@ Across those, allocating takes 10, and writing files 5, since the kernel's cache
 - A collection that finds the pieces live would have grown the heap by five times those. The cycle of a growth is now no measure.
 
 ## What it costs, and what is left
+
+One node of 4 GiB on three cores of a very busy machine, in three pairs. `GOGC=400` gives the old behaviour, which comes first in each cell. Rates and tails there were noise.
+
+| | Peak resident, MiB | A restart after SIGKILL, s | µs an event |
+| --- | --- | --- | --- |
+| Overloaded for 10 s | 782-850; 920-1,047 | 3.7-4.6; 2.8-3.8 | 116-133; 116-133 |
+| 500 events a second | 114-118; 132-138 | 0.4-0.6; 0.5-0.6 | 1,483-1,664; 1,507-1,704 |
+| States of 64 kB | 1,124-1,340; 906-1,506 | 1.5-1.9; 1.7-2.1 | 1,072-1,173; 861-1,157 |
+
+The script that once took a node past 2,048 MiB with huge pages peaked at 1,930 after ten minutes.
 
 - A young node collects more often until its heap has grown: 21 times in its first minute, against 15. A node under a short burst takes up to five times what is live, where it took only what it had allocated.
 - After a rest, Go's pages lie scattered, and the heap grows back into small pages.
