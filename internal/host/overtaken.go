@@ -45,13 +45,17 @@ func (r *redo) markLate(t *journal.Turn, overtaken bool) {
 }
 
 // overtaken reports whether the refusal's own actor has had a later turn. The redos of earlier
-// refusals do not count, since they come before it in their senders' order.
-func (r *redo) overtaken(a *activation) (bool, error) {
+// refusals do not count, since they come before it in their senders' order. Mail that came of a redo may have been overtaken
+// before its own refusal, too.
+func (r *redo) overtaken(a *activation, nowMs int64) (bool, error) {
 	for position := r.Position + 1; position <= a.journal.Position(); position++ {
 		turn, err := journal.PastTurn(a.journal, position) // nil if it is not in the history yet
 		if turn == nil || turn.RedoOf == 0 || turn.RedoOf > uint64(r.Position) {
 			return true, err
 		}
 	}
-	return false, nil
+	if r.cameOf == nil || r.cameOf.Overtaken != nil {
+		return r.cameOf.GetOvertaken(), nil
+	}
+	return journal.Overtaken(a.journal, r.Position-1, r.cameOf, nowMs)
 }

@@ -56,7 +56,8 @@ type redo struct {
 	stored    bool   // the message is mail, and not a client's JSON
 	firstID   string // of a client's event
 	sentBy    string
-	refusedMs int64
+	refusedMs int64      // or of the earlier refusal, if it came of a redo
+	cameOf    *pb.Redone // that redo
 }
 
 // Redo has a refused turn's message applied, unless it has been applied since, in whatever way. It calls done once.
@@ -80,7 +81,7 @@ func (r *redo) screen(a *activation, j *job) (owed bool, err error) {
 		return false, api.Errorf(api.CodeConflict, "that turn cannot be redone: %s", why)
 	}
 	r.stored, r.firstID, r.sentBy = turn.Id == "", cmp.Or(turn.Retries, turn.Id), turn.SentBy
-	r.refusedMs = turn.TimeMs
+	r.refusedMs, r.cameOf = cmp.Or(turn.Redone.GetRefusedMs(), turn.TimeMs), turn.Redone
 	j.id, j.message, j.body = journal.RedoID(turn), turn.Message, turn.Body
 	if r.stored {
 		j.body = turn.StoredBody
@@ -176,7 +177,7 @@ func (r *redo) complete(j *job, t *journal.Turn, err error) error {
 	if !ends && len(t.Output.Sends)+len(t.Output.Timers) == 0 {
 		return nil
 	}
-	overtaken, err := r.overtaken(j.to)
+	overtaken, err := r.overtaken(j.to, t.Record.TimeMs)
 	if journal.MarksEvents(j.to.journal) {
 		r.markLate(t, overtaken)
 	}

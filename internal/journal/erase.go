@@ -63,6 +63,9 @@ func (d *Draft) redactUpTo(position uint64) {
 // history is the turn's row in the history.
 func (d *Draft) history(t *Turn) []byte {
 	r := t.Record
+	if r.Outcome == pb.Outcome_REFUSED {
+		r.Redone = t.MailScope.GetRedone() // which no scope has before cluster version 14
+	}
 	if d.erases {
 		r = proto.CloneOf(r)
 		redactRecord(r)

@@ -3,6 +3,7 @@ package badrelease_test
 import (
 	"errors"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,6 +15,9 @@ import (
 // errand pays a cent, or else goes its Way, a letter at a time: by a timer (t), by one that outlasts the history (T), by mail to
 // the actor itself (s), or by mail to the other actor of its pair (m). At the end it erases (x) or ends (e) the actor that it is at.
 type errand struct{ Way string }
+
+// halfMended has errands refused at the letter r, which they otherwise pass over.
+var halfMended atomic.Bool
 
 type badErrand errand
 
@@ -39,6 +43,11 @@ func (m errand) Apply(t *actor.Turn[wallet]) error {
 		actor.Send(t, t.Key(), rest)
 	case 'm':
 		actor.Send(t, actor.Key[wallet](map[byte]string{'a': "b", 'b': "a"}[key[0]]+key[1:]), rest)
+	case 'r':
+		if halfMended.Load() {
+			return errors.New("no such way")
+		}
+		return rest.Apply(t)
 	case 'x':
 		t.Erase()
 	case 'e':
@@ -110,6 +119,48 @@ func TestWorkOfARedoDestroysNoLaterTurn(t *testing.T) {
 			if cents() != 0 {
 				t.Errorf("%s still has %d cents", victim, cents())
 			}
+		}
+	})
+}
+
+func TestRedoOfARedosMailDestroysNoLaterTurn(t *testing.T) {
+	victims := map[string]string{"mrx": "b", "mre": "b", "srx": "a", "mrmx": "a", "mrtx": "b"}
+	inFleetWith(t, journal.Version, `"shards": 3`, func(f *fleet) {
+		send := func(key, id, way string, want int) {
+			if status, body := f.post("/v1/actors/wallet/"+key+"/errand", id, errand{way}); status != want {
+				t.Fatalf("%s of %s got %s", id, key, body)
+			}
+			time.Sleep(10 * time.Millisecond)
+		}
+		f.deployTypes(bad, []actor.Definition{actor.Define("wallet", actor.On[badErrand]("errand"))})
+		for way, victim := range victims {
+			send("a-"+way, "forget", way, http.StatusUnprocessableEntity)
+			send(victim+"-"+way, "between", "", http.StatusOK)
+		}
+		send("b-alone", "before", "", http.StatusOK)
+		send("a-alone", "forget", "mrx", http.StatusUnprocessableEntity)
+		f.deployTypes(fixed, []actor.Definition{actor.Define("wallet", actor.On[errand]("errand"))})
+		for _, build := range []uint32{bad, fixed} {
+			halfMended.Store(build == bad)
+			refused := f.refusedBy(build, "wallet")
+			if len(refused) != len(victims)+1 {
+				t.Fatalf("%d turns were refused", len(refused))
+			}
+			for _, turn := range refused {
+				if status, body := f.post("/v1/redo", "", orderFor(turn)); status != http.StatusOK && status != http.StatusConflict {
+					t.Fatalf("the redo of %s got %s", turn.Key, body)
+				}
+			}
+			time.Sleep(time.Minute)
+		}
+		cents := func(key string) int { return get[struct{ State wallet }](f, "/v1/actors/wallet/"+key).State.Cents }
+		for way, victim := range victims {
+			if cents(victim+"-"+way) != 1 {
+				t.Errorf("the errand %s has destroyed a later turn", way)
+			}
+		}
+		if cents("b-alone") != 0 {
+			t.Error("an actor without a later turn was not erased")
 		}
 	})
 }

@@ -2367,8 +2367,9 @@ type Record struct {
 	StoredBody []byte `protobuf:"bytes,441,opt,name=stored_body,json=storedBody,proto3" json:"stored_body,omitempty"` // of refused mail: the body as it came, which its JSON may not give back
 	RedoOf     uint64 `protobuf:"varint,442,opt,name=redo_of,json=redoOf,proto3" json:"redo_of,omitempty"`            // the position of the refused turn whose message this one has applied
 	// From cluster version 14.
-	Retries       string `protobuf:"bytes,625,opt,name=retries,proto3" json:"retries,omitempty"`                       // the first id of the refused event that this message is of: see events.go
-	IfState       *bool  `protobuf:"varint,626,opt,name=if_state,json=ifState,proto3,oneof" json:"if_state,omitempty"` // of a refused send: whether it was only for an actor that has state
+	Retries       string  `protobuf:"bytes,625,opt,name=retries,proto3" json:"retries,omitempty"`                       // the first id of the refused event that this message is of: see events.go
+	IfState       *bool   `protobuf:"varint,626,opt,name=if_state,json=ifState,proto3,oneof" json:"if_state,omitempty"` // of a refused send: whether it was only for an actor that has state
+	Redone        *Redone `protobuf:"bytes,720,opt,name=redone,proto3" json:"redone,omitempty"`                         // of refused mail that came of a redo, from its scope
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2590,6 +2591,13 @@ func (x *Record) GetIfState() bool {
 		return *x.IfState
 	}
 	return false
+}
+
+func (x *Record) GetRedone() *Redone {
+	if x != nil {
+		return x.Redone
+	}
+	return nil
 }
 
 // Result is how a question or a call ended.
@@ -5152,7 +5160,7 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x05cause\x18\x03 \x01(\tR\x05cause\x12\x14\n" +
 	"\x05waits\x18\x04 \x01(\bR\x05waits\"%\n" +
 	"\aErasure\x12\x1a\n" +
-	"\bposition\x18\x01 \x01(\x04R\bposition\"\xd9\x05\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\"\x8c\x06\n" +
 	"\x06Record\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x04R\x05token\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x17\n" +
@@ -5182,7 +5190,8 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"storedBody\x12\x18\n" +
 	"\aredo_of\x18\xba\x03 \x01(\x04R\x06redoOf\x12\x19\n" +
 	"\aretries\x18\xf1\x04 \x01(\tR\aretries\x12\x1f\n" +
-	"\bif_state\x18\xf2\x04 \x01(\bH\x00R\aifState\x88\x01\x01B\v\n" +
+	"\bif_state\x18\xf2\x04 \x01(\bH\x00R\aifState\x88\x01\x01\x121\n" +
+	"\x06redone\x18\xd0\x05 \x01(\v2\x18.keelhaul.journal.RedoneR\x06redoneB\v\n" +
 	"\t_if_state\"4\n" +
 	"\x06Result\x12\x16\n" +
 	"\x06ending\x18\x01 \x01(\rR\x06ending\x12\x12\n" +
@@ -5557,42 +5566,43 @@ var file_internal_journal_journalpb_journal_proto_depIdxs = []int32{
 	53, // 25: keelhaul.journal.Indexed.entries:type_name -> keelhaul.journal.Indexed.Entry
 	1,  // 26: keelhaul.journal.Record.outcome:type_name -> keelhaul.journal.Outcome
 	30, // 27: keelhaul.journal.Record.result:type_name -> keelhaul.journal.Result
-	2,  // 28: keelhaul.journal.Count.doubt:type_name -> keelhaul.journal.Doubt
-	49, // 29: keelhaul.journal.Count.passed:type_name -> keelhaul.journal.Numbers
-	34, // 30: keelhaul.journal.Mail.scope:type_name -> keelhaul.journal.Scope
-	2,  // 31: keelhaul.journal.Mail.doubt:type_name -> keelhaul.journal.Doubt
-	35, // 32: keelhaul.journal.Scope.redone:type_name -> keelhaul.journal.Redone
-	36, // 33: keelhaul.journal.Scope.trail:type_name -> keelhaul.journal.Hop
-	37, // 34: keelhaul.journal.Tally.seen:type_name -> keelhaul.journal.HopsSeen
-	34, // 35: keelhaul.journal.Timer.scope:type_name -> keelhaul.journal.Scope
-	30, // 36: keelhaul.journal.Timer.result:type_name -> keelhaul.journal.Result
-	40, // 37: keelhaul.journal.Timer.call:type_name -> keelhaul.journal.Call
-	30, // 38: keelhaul.journal.Call.stop:type_name -> keelhaul.journal.Result
-	29, // 39: keelhaul.journal.Stuck.record:type_name -> keelhaul.journal.Record
-	2,  // 40: keelhaul.journal.Stuck.doubt:type_name -> keelhaul.journal.Doubt
-	34, // 41: keelhaul.journal.Stuck.scope:type_name -> keelhaul.journal.Scope
-	4,  // 42: keelhaul.journal.Scan.stage:type_name -> keelhaul.journal.Scan.Stage
-	44, // 43: keelhaul.journal.ScanStep.rows:type_name -> keelhaul.journal.Row
-	42, // 44: keelhaul.journal.ScanStep.scan:type_name -> keelhaul.journal.Scan
-	5,  // 45: keelhaul.journal.Forgotten.kind:type_name -> keelhaul.journal.Forgotten.Kind
-	48, // 46: keelhaul.journal.Forgotten.losses:type_name -> keelhaul.journal.Loss
-	45, // 47: keelhaul.journal.Release.settled:type_name -> keelhaul.journal.Forgotten
-	45, // 48: keelhaul.journal.Pair.parked:type_name -> keelhaul.journal.Forgotten
-	49, // 49: keelhaul.journal.Pair.abandoned:type_name -> keelhaul.journal.Numbers
-	49, // 50: keelhaul.journal.Pair.dropped:type_name -> keelhaul.journal.Numbers
-	49, // 51: keelhaul.journal.Pair.judged:type_name -> keelhaul.journal.Numbers
-	48, // 52: keelhaul.journal.Pair.losses:type_name -> keelhaul.journal.Loss
-	46, // 53: keelhaul.journal.Pair.releases:type_name -> keelhaul.journal.Release
-	6,  // 54: keelhaul.journal.ScanQuestion.for:type_name -> keelhaul.journal.ScanQuestion.For
-	47, // 55: keelhaul.journal.ScanQuestion.pairs:type_name -> keelhaul.journal.Pair
-	47, // 56: keelhaul.journal.ScanAnswer.pairs:type_name -> keelhaul.journal.Pair
-	45, // 57: keelhaul.journal.ScanAnswer.forgotten:type_name -> keelhaul.journal.Forgotten
-	3,  // 58: keelhaul.journal.Catalog.Index.stage:type_name -> keelhaul.journal.Catalog.Stage
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	35, // 28: keelhaul.journal.Record.redone:type_name -> keelhaul.journal.Redone
+	2,  // 29: keelhaul.journal.Count.doubt:type_name -> keelhaul.journal.Doubt
+	49, // 30: keelhaul.journal.Count.passed:type_name -> keelhaul.journal.Numbers
+	34, // 31: keelhaul.journal.Mail.scope:type_name -> keelhaul.journal.Scope
+	2,  // 32: keelhaul.journal.Mail.doubt:type_name -> keelhaul.journal.Doubt
+	35, // 33: keelhaul.journal.Scope.redone:type_name -> keelhaul.journal.Redone
+	36, // 34: keelhaul.journal.Scope.trail:type_name -> keelhaul.journal.Hop
+	37, // 35: keelhaul.journal.Tally.seen:type_name -> keelhaul.journal.HopsSeen
+	34, // 36: keelhaul.journal.Timer.scope:type_name -> keelhaul.journal.Scope
+	30, // 37: keelhaul.journal.Timer.result:type_name -> keelhaul.journal.Result
+	40, // 38: keelhaul.journal.Timer.call:type_name -> keelhaul.journal.Call
+	30, // 39: keelhaul.journal.Call.stop:type_name -> keelhaul.journal.Result
+	29, // 40: keelhaul.journal.Stuck.record:type_name -> keelhaul.journal.Record
+	2,  // 41: keelhaul.journal.Stuck.doubt:type_name -> keelhaul.journal.Doubt
+	34, // 42: keelhaul.journal.Stuck.scope:type_name -> keelhaul.journal.Scope
+	4,  // 43: keelhaul.journal.Scan.stage:type_name -> keelhaul.journal.Scan.Stage
+	44, // 44: keelhaul.journal.ScanStep.rows:type_name -> keelhaul.journal.Row
+	42, // 45: keelhaul.journal.ScanStep.scan:type_name -> keelhaul.journal.Scan
+	5,  // 46: keelhaul.journal.Forgotten.kind:type_name -> keelhaul.journal.Forgotten.Kind
+	48, // 47: keelhaul.journal.Forgotten.losses:type_name -> keelhaul.journal.Loss
+	45, // 48: keelhaul.journal.Release.settled:type_name -> keelhaul.journal.Forgotten
+	45, // 49: keelhaul.journal.Pair.parked:type_name -> keelhaul.journal.Forgotten
+	49, // 50: keelhaul.journal.Pair.abandoned:type_name -> keelhaul.journal.Numbers
+	49, // 51: keelhaul.journal.Pair.dropped:type_name -> keelhaul.journal.Numbers
+	49, // 52: keelhaul.journal.Pair.judged:type_name -> keelhaul.journal.Numbers
+	48, // 53: keelhaul.journal.Pair.losses:type_name -> keelhaul.journal.Loss
+	46, // 54: keelhaul.journal.Pair.releases:type_name -> keelhaul.journal.Release
+	6,  // 55: keelhaul.journal.ScanQuestion.for:type_name -> keelhaul.journal.ScanQuestion.For
+	47, // 56: keelhaul.journal.ScanQuestion.pairs:type_name -> keelhaul.journal.Pair
+	47, // 57: keelhaul.journal.ScanAnswer.pairs:type_name -> keelhaul.journal.Pair
+	45, // 58: keelhaul.journal.ScanAnswer.forgotten:type_name -> keelhaul.journal.Forgotten
+	3,  // 59: keelhaul.journal.Catalog.Index.stage:type_name -> keelhaul.journal.Catalog.Stage
+	60, // [60:60] is the sub-list for method output_type
+	60, // [60:60] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_internal_journal_journalpb_journal_proto_init() }

@@ -1941,6 +1941,18 @@ func (m *Record) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Redone != nil {
+		size, err := m.Redone.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2d
+		i--
+		dAtA[i] = 0x82
+	}
 	if m.IfState != nil {
 		i--
 		if *m.IfState {
@@ -5096,6 +5108,10 @@ func (m *Record) SizeVT() (n int) {
 	}
 	if m.IfState != nil {
 		n += 3
+	}
+	if m.Redone != nil {
+		l = m.Redone.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11508,6 +11524,42 @@ func (m *Record) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.IfState = &b
+		case 720:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Redone", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Redone == nil {
+				m.Redone = &Redone{}
+			}
+			if err := m.Redone.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
