@@ -136,6 +136,13 @@ class ByValue(BaseModel, Generic[T]):
     item: T
 
 
+class BesideAnEnum(BaseModel):
+    model_config = ConfigDict(use_enum_values=True)
+    kind: Lenient
+    note: Annotated[str, AfterValidator(lambda _: "other")]
+
+
+AsFloat = Annotated[Decimal, PlainSerializer(float, when_used="json")]
 SortedFees = Annotated[set[int], PlainSerializer(lambda fees: sorted(fees), return_type=list[int])]
 
 
@@ -214,6 +221,8 @@ class Loads(TestCase):
             (set[datetime], '["2030-01-02T03:04:05.12+00:00"]', '["2030-01-02T03:04:05.120000Z"]'),
             (Annotated[Tier, pydantic.BeforeValidator(lambda name: name.replace("gold", "top"))], '"gold"', '"top"'),
             (Renaming, '{"owed":3,"tag":"v1"}', '{"cents":3,"tag":"v1"}'),
+            (BesideAnEnum, '{"kind":"other","note":"x"}', '{"kind":"other","note":"other"}'),
+            (Annotated[list[AsFloat], AfterValidator(lambda all: all[-2:])], "[1.5,2.5,3.5]", "[2.5,3.5]"),
             (datetime, '"2030-01-02T03:04:05.12+00:00"', '"2030-01-02T03:04:05.120000Z"'),
             (list[float], "[1e+21,5.0]", "[1e21,5.0]"),
             (pydantic.create_model("Faxed", n=int, fax=(kh.Dropped, None)), '{"n":1}', '{"n":1,"fax":null}'),

@@ -16,19 +16,24 @@ class Layout:
 
     def __init__(self, core_schema: Any) -> None:
         self._names: dict[type, dict[str, str]] = {}
-        self.enums: set[type] = set()
-        """With ``use_enum_values`` a value does not show that one of them has read it."""
+        self._enums: dict[tuple[type, Step], set[type]] = {}
+        by_ref = {part["ref"]: part for part, _ in schemas_in(core_schema) if "ref" in part}
+        self.enums = set(_enums_in(core_schema, dict(by_ref)))
+        """Those outside any model. With ``use_enum_values`` a value does not show that one of them has read it."""
         self.rewrites = False
         """Whether a validator may change what is stored before a type reads it."""
         for part, _ in schemas_in(core_schema):
             self.rewrites |= part["type"] in ("function-before", "function-wrap")
-            if part["type"] == "enum":
-                self.enums.add(part["cls"])
             if part["type"] in ("model", "dataclass") and not part.get("root_model"):
                 inner = part["schema"]
                 while "fields" not in inner and "schema" in inner:  # a validator
                     inner = inner["schema"]
                 self._names[part["cls"]] = {name: f.get("serialization_alias") or name for name, f in _fields(inner)}
+                self._enums |= {(part["cls"], name): set(_enums_in(f, dict(by_ref))) for name, f in _fields(inner)}
+
+    def enums_of(self, value: Any, step: Step, around: set[type]) -> set[type]:
+        """Gives the enums of a model's field. Any other part has those that are around it."""
+        return self._enums.get((type(value), step), around)
 
     def parts(self, value: Any, json: Any) -> Iterator[tuple[Step, Any, Any]]:
         """Yields each part's name or index, the part, and its key in the JSON. That is None if it is all of the JSON.
@@ -79,6 +84,22 @@ def schemas_in(schema: Any, path: str = "") -> Iterator[tuple[dict[str, Any], st
             yield from schemas_in(schema.get(key), path)
         for name, field in _fields(schema):
             yield from schemas_in(field, f"{path}.{name}")
+
+
+def _enums_in(schema: Any, unseen: dict[str, Any]) -> Iterator[type]:
+    """Follows each reference once, and enters no model."""
+    if isinstance(schema, (list, tuple)):
+        for part in schema:
+            yield from _enums_in(part, unseen)
+    elif not isinstance(schema, dict):
+        return
+    elif schema.get("type") == "enum":
+        yield schema["cls"]
+    elif schema.get("type") == "definition-ref":
+        yield from _enums_in(unseen.pop(schema["schema_ref"], None), unseen)
+    elif "type" in schema and (schema["type"] not in ("model", "dataclass") or schema.get("root_model")):
+        inner = [schema.get(key) for key in _INNER if key != "definitions"]
+        yield from _enums_in([*inner, *(field for _, field in _fields(schema))], unseen)
 
 
 def _fields(schema: dict[str, Any]) -> list[tuple[str, Any]]:

@@ -16,7 +16,7 @@ from functools import cache
 from typing import Any
 
 from pydantic import PydanticUserError, RootModel, TypeAdapter, ValidationError
-from pydantic_core import PydanticCustomError, to_json
+from pydantic_core import PydanticCustomError, PydanticSerializationError, to_json
 
 from ._layout import Layout, Step
 
@@ -31,42 +31,49 @@ def loss(path: Path, why: str) -> ValidationError:
 
 def changes(layout: Layout, value: Any, given: Any, written: Any, path: Path = ()) -> Iterator[ValidationError]:
     """Compares the JSON that a stored value was read from with the JSON that it would now be saved as."""
+    return _changes(layout, layout.enums, value, given, written, path)
+
+
+def _changes(
+    layout: Layout, enums: set[type], value: Any, given: Any, written: Any, path: Path
+) -> Iterator[ValidationError]:
     if given == written:
         return
     if isinstance(value, (set, frozenset)):
         if isinstance(given, list) and value and len(value) < len(given) and _has_repeats(value, given):
             yield loss(path, "it was saved with repeats, which a set would drop: keep it a list")
         if isinstance(given, list) and isinstance(written, list):
-            yield from _changed_members(layout, value, given, written, path)
+            yield from _changed_members(layout, enums, value, given, written, path)
     elif isinstance(given, (list, dict)) or isinstance(value, RootModel):
         if isinstance(value, dict) and isinstance(given, dict) and isinstance(first := next(iter(value), None), Enum):
             if any(not has(written, (key,)) and _respells(type(first), key) for key in given):
                 yield loss(path, f"a key would be saved otherwise by {type(first).__name__}: keep its type, or migrate")
         elif isinstance(value, (list, tuple)) and isinstance(given, list) and isinstance(written, list):
-            if len(value) != len(given):  # by a validator, which may have dropped what a type has made alike
-                yield from _changed_members(layout, value, given, written, path)
-        for _, part, key in layout.parts(value, given):
+            # A validator may have dropped what a type has made alike.
+            if len(value) != len(given) and _are_written_bare(value, written):
+                yield from _changed_members(layout, enums, value, given, written, path)
+        for step, part, key in layout.parts(value, given):
             if key is None:
-                yield from changes(layout, part, given, written, path)
+                yield from _changes(layout, enums, part, given, written, path)
             elif has(written, (key,)):
-                yield from changes(layout, part, given[key], written[key], (*path, key))
+                yield from _changes(layout, layout.enums_of(value, step, enums), part, given[key], written[key], (*path, key))
     elif isinstance(value, Enum) and layout.rewrites and _respelt(type(value), given) != written:
         return  # so a validator has renamed it, and the enum never saw that name
     elif not isinstance(value, (datetime, time)) and _respells(type(value), given):  # a time is its instant and offset
         yield loss(path, f"it would be saved otherwise by {type(value).__name__}: keep its type, or migrate")
     elif not isinstance(value, Enum):
-        yield from _by_enums(layout, given, [written], path)
+        yield from _by_enums(enums, given, [written], path)
 
 
-def _by_enums(layout: Layout, given: Any, written: list[Any], path: Path) -> Iterator[ValidationError]:
+def _by_enums(enums: set[type], given: Any, written: list[Any], path: Path) -> Iterator[ValidationError]:
     """Finds an enum that reads a stored name as one of those that would be saved."""
-    for kind in layout.enums:
+    for kind in enums:
         if (name := _respelt(kind, given)) != given and name in written:
             yield loss(path, f"a name would be saved otherwise by {kind.__name__}: keep its type, or migrate")
 
 
 def _changed_members(
-    layout: Layout, members: Iterable[Any], given: list[Any], written: list[Any], path: Path
+    layout: Layout, enums: set[type], members: Iterable[Any], given: list[Any], written: list[Any], path: Path
 ) -> Iterator[ValidationError]:
     """A member has no place in its set, so each that would not be saved as it was is read again, by itself."""
     kind, kept = _kind_of(members), set(map(to_json, written))
@@ -74,13 +81,22 @@ def _changed_members(
         if (text := to_json(stored)) in kept:
             continue
         if not issubclass(kind, Enum):
-            yield from _by_enums(layout, stored, written, (*path, i))
+            yield from _by_enums(enums, stored, written, (*path, i))
         try:
             member = _bare(kind).validate_json(text, by_alias=True, by_name=False)
             saved = _bare(kind).dump_python(member, mode="json", by_alias=True, warnings=False)
         except (PydanticUserError, ValidationError):
             continue  # so it is a validator that has read it
-        yield from changes(layout, member, stored, saved, (*path, i))
+        yield from _changes(layout, enums, member, stored, saved, (*path, i))
+
+
+def _are_written_bare(members: Iterable[Any], written: list[Any]) -> bool:
+    """Says whether a list's members are written as their type alone would, and so by no serializer of their field."""
+    kind: Any = _kind_of(members)
+    try:
+        return bool(_bare(list[kind | None]).dump_python(list(members), mode="json", by_alias=True, warnings=False) == written)
+    except (TypeError, PydanticSerializationError):
+        return False
 
 
 def _kind_of(members: Iterable[Any]) -> Any:
