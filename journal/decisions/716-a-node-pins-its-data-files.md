@@ -8,6 +8,7 @@
 
 The first worker cannot see what the program reads before it imports the library. The second has the library in front, so it records what is opened for reading until `serve`, and adds that to the pin.
 It also records the listings of the folders from which anything was loaded. A later worker reads the disk if a file's inode, size and time of change are as recorded, and otherwise a copy.
+It gets the old status of what has changed or gone, and unpins what it writes itself: the first form did neither, and gave programs a mix of the pin and the disk.
 
 | Not chosen | Why |
 | --- | --- |
@@ -24,7 +25,7 @@ A secret outside `/run` that is read as the program loads needs a restart of the
 
 ## What is left
 
-Reads by native code, by `os.open` or in a thread of Node.js; tests of whether a file exists; and a folder from which nothing was loaded.
+Reads by native code, by `os.open` or in a thread of Node.js; tests of whether a file exists that was neither read nor listed; what a provider writes after `serve`, which new workers do not see; and a folder from which nothing was loaded.
 
 Go's `Setup` has the same bug, `setup_differs_in_a_worker`, and this does not reach it: Go's `os` cannot be wrapped. Its workers start only after crashes, and cannot be forks.
 A filter of system calls could see `Setup`'s files, but needs Linux, may be forbidden in a container, and would not see a database. To pin the files that flags name is a guess. None of these was built.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -291,6 +292,102 @@ rates = types.SimpleNamespace(CENTS=sum(runpy.run_path(str(p))["CENTS"] for p in
 				must.Do(t, os.RemoveAll(filepath.Join(dir, p.files[1])))
 			}
 		})
+	}
+}
+
+func TestThePinOfDataLeavesASoundProgramWorking(t *testing.T) {
+	// Each expression gives 1 in every worker. The script runs after the node's start.
+	for name, c := range map[string]struct{ python, node, script string }{
+		"a renamed file": {
+			`sum(int(p.read_text()) for p in Path("extras").iterdir() if p.is_file() and p.suffix == ".txt")`,
+			`fs.readdirSync("extras").map((f) => "extras/" + f).filter((f) => fs.existsSync(f) && fs.statSync(f).isFile() && f.endsWith("txt")).map(read)[0]`,
+			"mv extras/rates.txt extras/new.txt",
+		},
+		"a shortened file": {
+			`os.path.getsize("cache") - read("cache") // 22`, `fs.statSync("cache").size - read("cache") / 22`, "printf 3 >cache",
+		},
+		"deleted bystanders": {
+			`sum(int(p.read_text()) for p in Path("extras").rglob("*.txt"))`,
+			`fs.readdirSync("extras", { withFileTypes: true }).map((e) => e.isDirectory() ? !fs.readdirSync("extras/" + e.name) : e.name === "rates.txt" && read("extras/rates.txt")).reduce((a, b) => a + b)`,
+			"rm -r extras/other extras/README",
+		},
+		"a large file that is copied again": {
+			`len(open("large", "rb").read(1))`, `fs.readSync(fs.openSync("large"), Buffer.alloc(1))`,
+			"rm large && truncate -s 65M large",
+		},
+		"its own write": {
+			`(os.path.exists("stale") and Path("cache").write_text("1"), 1 if read("cache") == 1 or not os.path.exists("stale") else 0)[1]`,
+			`(fs.existsSync("stale") && fs.writeFileSync("cache", "1"), read("cache") === 1 || !fs.existsSync("stale"))`,
+			"touch stale",
+		},
+		"an old file that a child fetches again": {
+			`(os.stat("cache").st_size == 2 and os.path.exists("stale") and os.system("printf 1 >c$$ && mv c$$ cache"), int(read("cache") == 1 or not os.path.exists("stale")))[1]`,
+			`(fs.statSync("cache").size === 2 && fs.existsSync("stale") && execSync("printf 1 >c$$ && mv c$$ cache"), read("cache") === 1 || !fs.existsSync("stale"))`,
+			"touch stale && printf 333 >cache",
+		},
+	} {
+		python, node := programs[0], programs[2]
+		python.texts[0] = "import os, types\nfrom pathlib import Path\nread = lambda name: int(Path(name).read_text() or 1)\n" +
+			strings.Replace(pythonApp, "import rates", "rates = types.SimpleNamespace(CENTS="+c.python+")", 1)
+		node.texts[0] = strings.Replace(node.texts[0], `import * as rates from "./rates.mjs";`, `import fs from "node:fs";
+			import { execSync } from "node:child_process"; const read = (name) => Number(fs.readFileSync(name, "utf8") || 1);
+			const rates = { cents: Number(`+c.node+") };", 1)
+		for _, p := range []program{python, node} {
+			t.Run(name+", "+p.name, func(t *testing.T) {
+				t.Parallel()
+				dir, env := p.install(t)
+				run := func(script string) { must.Do(t, exec.Command("sh", "-c", "cd '"+dir+"' && "+script).Run()) }
+				p.write(t, dir, [3]string{})
+				run("mkdir extras/other && touch extras/README && echo 1 >extras/rates.txt && printf 22 >cache && truncate -s 65M large")
+				m := startNode(t, fmt.Sprintf("cd '%s' && %s", dir, p.command), env)
+				run(c.script)
+				m.replaceWorkers()
+				if cents := m.buy("replaced"); cents != "5" {
+					t.Errorf("it charged %q cents, and its release charges 5", cents)
+				}
+			})
+		}
+	}
+}
+
+func TestAWorkerThatFailsLeavesNoCopy(t *testing.T) {
+	t.Parallel()
+	p, temporary := programs[2], t.TempDir()
+	p.texts[0] = `import fs from "node:fs"; fs.readFileSync("data");
+		if (fs.existsSync("fail")) { fs.rmSync("fail", { force: true }); process.exit(1); }` + p.texts[0]
+	dir, env := p.install(t)
+	p.write(t, dir, [3]string{})
+	must.Do(t, os.WriteFile(filepath.Join(dir, "data"), []byte("old"), 0o600))
+	m := startNode(t, fmt.Sprintf("cd '%s' && TMPDIR='%s' %s", dir, temporary, p.command), env)
+	must.Do(t, os.WriteFile(filepath.Join(dir, "data"), []byte("newer"), 0o600))
+	must.Do(t, os.WriteFile(filepath.Join(dir, "fail"), nil, 0o600))
+	m.replaceWorkers()
+	m.buy("replaced")
+	for _, name := range must.Get(filepath.Glob(temporary + "/*/*")) {
+		if status, err := os.Stat(name); err == nil && status.Size() > 0 { // a worker that is loading may have an empty one
+			t.Errorf("%s is left", name)
+		}
+	}
+}
+
+func TestDataBesideTheScriptsFolderIsOfItsRelease(t *testing.T) {
+	t.Parallel()
+	p := programs[0]
+	p.texts[0] = strings.Replace(pythonApp, "import rates", `import pathlib, types
+rates = types.SimpleNamespace(CENTS=int((pathlib.Path(__file__).resolve().parent.parent / "rate").read_text()))`, 1)
+	dir, env := p.install(t)
+	for _, rate := range []string{"1", "10"} {
+		p.write(t, filepath.Join(dir, rate, "src"), [3]string{})
+		must.Do(t, os.WriteFile(filepath.Join(dir, rate, "rate"), []byte(rate), 0o600))
+	}
+	current := filepath.Join(dir, "current")
+	must.Do(t, os.Symlink("1", current))
+	m := startNode(t, fmt.Sprintf("python3 '%s/src/app.py'", current), env)
+	must.Do(t, os.Remove(current))
+	must.Do(t, os.Symlink("10", current))
+	m.replaceWorkers()
+	if cents := m.buy("moved"); cents != "5" {
+		t.Errorf("it charged %q cents, and its release charges 5", cents)
 	}
 }
 

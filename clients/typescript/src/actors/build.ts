@@ -104,7 +104,7 @@ function saveData(pin: Pin, data: Data, launchedMs: number): void {
   const listings = Object.entries(data.listings).filter(
     ([folder]) => kept(folder) && loaded.some((file) => file.startsWith(`${folder}/`)),
   );
-  const saved: Data = { cwd: data.cwd, files, listings: Object.fromEntries(listings) };
+  const saved: Data = { ...data, files, listings: Object.fromEntries(listings) };
   const text = Buffer.from(JSON.stringify({ ...pin, data: saved }));
   for (let at = 0; at < text.length; ) at += writeSync(PIN_FILE, text, at, text.length - at, at); // it only grows
 }

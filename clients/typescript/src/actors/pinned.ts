@@ -12,9 +12,11 @@ export const DATA = "keelhaul.data";
 /** What a program has read as it loaded, by path. The node's second worker records it. */
 export interface Data {
   cwd: string;
-  /** A stamp changes with its file's content, which is in base64. Files that there was no room for have none. */
-  files: Record<string, { stamp: string; content?: string }>;
+  /** A stamp changes with its file's content, which is in base64. Files that there was no room for have a digest. */
+  files: Record<string, { stamp: string; content?: string; digest?: string }>;
   listings: Record<string, string[]>;
+  /** Of those files and folders, and of all that is listed. */
+  statuses: Record<string, { mode: number; size: number; mtimeMs: number; ctimeMs: number }>;
 }
 
 export interface DataFiles {
@@ -24,12 +26,15 @@ export interface DataFiles {
   end(): Data;
 }
 
-/** A function of the pin and of modules. It has `fs` read a copy of each file that has changed. */
+/**
+ * A function of the pin and of modules. It has `fs` read a copy of each file that has changed, and give its old status.
+ * A file that changes after a worker has first touched it is the program's own, such as a cache, and is not pinned.
+ */
 const PIN_DATA = `(pin, fs, Module, path, { fileURLToPath }) => {
-  const { readFileSync, readdirSync, statSync } = fs;
-  const cwd = process.cwd(), recording = !pin.data, data = pin.data ?? { cwd, files: {}, listings: {} };
-  const fromDisk = new Map();
-  let loading = true, busy = false, room = 64 << 20, copies;
+  const { existsSync, readFileSync, readdirSync, statSync } = fs;
+  const cwd = process.cwd(), recording = !pin.data, data = pin.data ?? { cwd, files: {}, listings: {}, statuses: {} };
+  const fromDisk = new Map(), touched = new Map();
+  let loading = true, busy = false, room = 64 << 20;
 
   const giveUp = (file) => { // The program might catch an error, and go on.
     fs.writeSync(2, "keelhaul: " + file + " has changed since the node started, and is not pinned\\n");
@@ -46,29 +51,70 @@ const PIN_DATA = `(pin, fs, Module, path, { fileURLToPath }) => {
   const keyOf = (file, known) => // A deploy may have moved a link to the working folder.
     !(file in known) && (file + "/").startsWith(cwd + "/") ? data.cwd + file.slice(cwd.length) : file;
 
+  const digestOf = (file) => {
+    const hash = Module.createRequire("/")("node:crypto").createHash("sha256");
+    const descriptor = fs.openSync(file), part = Buffer.alloc(1 << 20);
+    for (let size; (size = fs.readSync(descriptor, part)); ) hash.update(part.subarray(0, size));
+    fs.closeSync(descriptor);
+    return hash.digest("hex");
+  };
+  const unpin = (file) => {
+    const key = keyOf(file, data.files);
+    delete data.files[key];
+    delete data.statuses[key];
+    fromDisk.delete(file);
+  };
+  const touch = (file) => {
+    const stamp = stampOf(file);
+    if (!touched.has(file)) touched.set(file, stamp);
+    else if (touched.get(file) !== stamp) unpin(file);
+    return stamp;
+  };
+
+  const recordStatus = (file) => {
+    if (!existsSync(file)) return;
+    const { mode, size, mtimeMs, ctimeMs } = statSync(file);
+    data.statuses[file] = { mode, size, mtimeMs, ctimeMs };
+  };
   const record = (file, stamp) => {
+    recordStatus(file);
     const size = statSync(file).size, content = size <= room ? readFileSync(file) : undefined;
     room -= content?.length ?? 0;
     const source = pin.sources[file];
-    if (source === undefined) return { stamp, content: content?.toString("base64") };
-    return { stamp: source === content?.toString() ? stamp : "changed" };
+    if (source !== undefined) return { stamp: source === content?.toString() ? stamp : "changed" };
+    return content ? { stamp, content: content.toString("base64") } : { stamp, digest: digestOf(file) };
   };
-  const locate = (file) => {
-    const key = keyOf(file, data.files), stamp = stampOf(file);
+  const unnamedCopy = (content) => {
+    const folder = fs.mkdtempSync(path.join(process.env.TMPDIR ?? "/tmp", "keelhaul-"));
+    const copy = fs.openSync(folder + "/copy", "wx+"), bytes = Buffer.from(content);
+    fs.unlinkSync(folder + "/copy");
+    fs.rmdirSync(folder);
+    for (let at = 0; at < bytes.length; ) at += fs.writeSync(copy, bytes, at, bytes.length - at, at);
+    return copy;
+  };
+  const locate = (file) => { // It gives a descriptor, or nothing if the file on the disk will do.
+    const key = keyOf(file, data.files), stamp = touch(file);
     if (recording && stamp) data.files[key] ??= record(file, stamp);
     const kept = data.files[key];
     if (recording || !kept) return;
-    if (kept.stamp === stamp) return void fromDisk.set(file, stamp);
-    const content = pin.sources[key] ?? (kept.content === undefined ? giveUp(key) : Buffer.from(kept.content, "base64"));
-    copies ??= fs.mkdtempSync(path.join(process.env.TMPDIR ?? "/tmp", "keelhaul-"));
-    const copy = path.join(fs.mkdtempSync(copies + "/"), path.basename(file));
-    fs.writeFileSync(copy, content);
-    return copy;
+    if (kept.stamp === stamp || (kept.digest && stamp && kept.digest === digestOf(file))) {
+      return void fromDisk.set(file, stamp);
+    }
+    return unnamedCopy(pin.sources[key] ?? (kept.digest ? giveUp(key) : Buffer.from(kept.content, "base64")));
+  };
+  const oldStatus = (file) => {
+    const key = keyOf(file, data.statuses);
+    if (recording || !data.statuses[key]) return;
+    const stamp = touch(file), listed = key in data.listings || path.dirname(key) in data.listings;
+    const differs = key in data.files ? data.files[key].stamp !== stamp : listed && !existsSync(file);
+    return differs ? data.statuses[key] : undefined;
   };
   const locateFolder = (folder, options) => {
-    const key = keyOf(folder, data.listings), list = () => readdirSync(folder, { recursive: !!options?.recursive });
-    if (recording && fs.existsSync(folder)) data.listings[key] = list();
-    return recording ? undefined : data.listings[key];
+    const key = keyOf(folder, data.listings);
+    if (!recording) return data.listings[key] ?? (!existsSync(folder) && oldStatus(folder) && []); // nothing was loaded from it
+    if (!existsSync(folder)) return;
+    data.listings[key] = readdirSync(folder, { recursive: !!options?.recursive });
+    for (const name of ["", ...data.listings[key]]) recordStatus(path.join(folder, name));
   };
 
   // It leaves the machine's own files alone, such as tokens, which expire.
@@ -84,43 +130,82 @@ const PIN_DATA = `(pin, fs, Module, path, { fileURLToPath }) => {
       busy = false;
     }
   };
-  const onlyReads = (flag) => flag === undefined || flag === "r" || flag === 0 || typeof flag === "function";
-  const readers = [[fs, ["readFileSync", "readFile", "openSync", "open"]], [fs.promises, ["readFile", "open"]]];
-  for (const [owner, names] of readers) {
-    for (const name of names) {
-      const real = owner[name], flagOf = (options) => (name.startsWith("open") ? options : options?.flag);
-      owner[name] = (file, ...rest) => real((onlyReads(flagOf(rest[0])) && pinned(file, locate)) || file, ...rest);
-    }
-  }
-  const asListed = (folder, options, found) => {
-    const names = pinned(folder, locateFolder, options);
-    if (!names) return found;
+  // Wraps a function in all its three forms. A plan has the answer, or another path and what to do afterwards, or nothing.
+  const wrap = (name, planFor) => {
+    const { [name + "Sync"]: atOnce, [name]: withCallback } = fs, { [name]: withPromise } = fs.promises;
+    fs[name + "Sync"] = (file, ...rest) => {
+      const plan = planFor(file, ...rest);
+      try {
+        return plan?.answer ? plan.answer() : atOnce(plan?.file ?? file, ...rest);
+      } finally {
+        plan?.after?.();
+      }
+    };
+    fs[name] = (file, ...rest) => {
+      const plan = typeof rest.at(-1) === "function" && planFor(file, ...rest.slice(0, -1));
+      if (!plan) return withCallback(file, ...rest);
+      const done = rest.pop();
+      if (plan.answer) return process.nextTick(done, null, plan.answer());
+      withCallback(plan.file, ...rest, (...results) => (plan.after(), done(...results)));
+    };
+    fs.promises[name] = async (file, ...rest) => {
+      const plan = planFor(file, ...rest);
+      if (!plan) return withPromise(file, ...rest);
+      return plan.answer ? plan.answer() : withPromise(plan.file, ...rest).finally(plan.after);
+    };
+  };
+  const planToOpen = (file, flag) => {
+    const copy = pinned(file, flag === undefined || flag === "r" || flag === 0 ? locate : unpin);
+    return copy && { file: "/dev/fd/" + copy, after: () => fs.closeSync(copy) };
+  };
+  wrap("open", planToOpen);
+  wrap("readFile", (file, options) => planToOpen(file, options?.flag));
+  for (const name of ["writeFile", "appendFile"]) wrap(name, (file) => pinned(file, unpin));
+  for (const name of ["rename", "copyFile"]) wrap(name, (_, to) => pinned(to, unpin));
+
+  const asStats = (status, options) => {
+    const stats = statSync("/", options), { mtimeMs, ctimeMs } = status;
+    for (const [name, value] of Object.entries(status)) stats[name] = options?.bigint ? BigInt(Math.floor(value)) : value;
+    return Object.assign(stats, { mtime: new Date(mtimeMs), ctime: new Date(ctimeMs) });
+  };
+  const planToAsk = (answer) => (file, options) => {
+    const status = pinned(file, oldStatus);
+    return status && { answer: () => answer(status, options) };
+  };
+  wrap("stat", planToAsk(asStats));
+  wrap("lstat", (file, options) => (!loading || existsSync(file) ? undefined : planToAsk(asStats)(file, options)));
+  wrap("access", planToAsk(() => undefined));
+  fs.existsSync = (file) => !!pinned(file, oldStatus) || existsSync(file);
+
+  const entryOf = (file) => { // of what a deploy has deleted
+    const { UV_DIRENT_DIR, UV_DIRENT_FILE } = fs.constants, status = pinned(file, oldStatus);
+    const kind = status && asStats(status).isDirectory() ? UV_DIRENT_DIR : UV_DIRENT_FILE;
+    return new fs.Dirent(path.basename(file), kind, path.dirname(file));
+  };
+  const asListed = (folder, options, names) => {
     const asAsked = (name) => (options?.encoding === "buffer" ? Buffer.from(name) : name);
     if (!options?.withFileTypes) return names.map(asAsked);
     const start = typeof folder === "string" ? folder : fileURLToPath(folder);
     const folderOf = (entry) => entry.parentPath ?? entry.path ?? start;
     const nameOf = (entry) => path.relative(start, path.join(folderOf(entry), String(entry.name)));
+    const found = existsSync(folder) ? readdirSync(folder, options) : [];
     const entries = new Map(found.map((entry) => [nameOf(entry), entry]));
-    return names.map((name) => entries.get(name) ?? giveUp(path.join(start, name)));
+    return names.map((name) => entries.get(name) ?? entryOf(path.join(start, name)));
   };
-  const { readdir } = fs, { readdir: readdirLater } = fs.promises;
-  fs.readdirSync = (folder, options) => asListed(folder, options, readdirSync(folder, options));
-  fs.promises.readdir = async (folder, options) => asListed(folder, options, await readdirLater(folder, options));
-  fs.readdir = (folder, ...rest) => {
-    const done = rest.pop();
-    readdir(folder, ...rest, (error, found) => (error ? done(error) : done(null, asListed(folder, rest[0], found))));
-  };
+  wrap("readdir", (folder, options) => {
+    const names = pinned(folder, locateFolder, options);
+    return names && { answer: () => asListed(folder, options, names) };
+  });
   Module.syncBuiltinESMExports();
 
   return {
     resolved: {},
     end() {
       loading = false;
-      if (copies) fs.rmSync(copies, { recursive: true });
       for (const [file, stamp] of fromDisk) if (stampOf(file) !== stamp) giveUp(file); // perhaps while it was being read
-      const { files, listings } = data;
-      data.files = data.listings = {};
-      return { cwd, files, listings };
+      const { files, listings, statuses } = data;
+      data.files = data.listings = data.statuses = {};
+      return { cwd, files, listings, statuses };
     },
     fromDisk(read) {
       busy = true;
@@ -193,7 +278,7 @@ export const PRELOAD = `(pin, fs, Module, path, url) => {
     }
   };
   Module._extensions[".js"] = (module, file) =>
-    sources.has(file) && !fs.existsSync(file) ? module._compile("", file) : loadScript(module, file);
+    sources.has(file) && !data.fromDisk(() => fs.existsSync(file)) ? module._compile("", file) : loadScript(module, file);
   Module._extensions[".json"] = (module, file) =>
     sources.has(file) ? (module.exports = JSON.parse(sources.get(file).trim())) : loadJson(module, file);
   Module.prototype._compile = function (text, file, ...rest) {

@@ -137,7 +137,8 @@ def _save_data(pin: Pin, unserved: set[str]) -> None:
         if any(path.startswith(folder + os.sep) for path in loaded)
         and not any(_written_since_launch(os.path.join(folder, name)) for name in names if not name.endswith(os.sep))
     }
-    _save(pin.fields | {"data": {"roots": pin.data.roots, "files": files, "listings": listings}, "unserved": unserved})
+    data = {"roots": pin.data.roots, "files": files, "listings": listings, "statuses": pin.data.statuses}
+    _save(pin.fields | {"data": data, "unserved": unserved})
 
 
 def _check_pin() -> int:
@@ -169,6 +170,7 @@ def _check_pin() -> int:
         _save_data(pin, unserved)
     pin.fields.clear()
     pin.data.files.clear()
+    pin.data.statuses.clear()
     return _code_of(digests)
 
 

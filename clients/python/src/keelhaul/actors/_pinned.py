@@ -12,6 +12,8 @@ import marshal
 import os
 import stat
 import sys
+from contextlib import suppress
+from functools import partial
 from importlib.machinery import FileFinder, ModuleSpec, PathFinder, SourceFileLoader
 from importlib.util import module_from_spec, spec_from_file_location
 from types import CodeType
@@ -26,15 +28,41 @@ Stamp = tuple[int, int, int]
 
 _MOST_DATA = 64 << 20
 _MACHINES_OWN = ("/proc/", "/sys/", "/run/", "/var/run/")  # such as tokens, which expire
+_stat, _lstat = os.stat, os.lstat  # the disk's
 
 
 def _stamp(path: str) -> Stamp | None:
     """Changes with a file's content. It is None for all but regular files."""
     try:
-        status = os.stat(path)
+        status = _stat(path)
     except (OSError, ValueError):
         return None
     return (status.st_ino, status.st_size, status.st_ctime_ns) if stat.S_ISREG(status.st_mode) else None
+
+
+def _is_gone(path: Any) -> bool:
+    try:
+        _lstat(path)
+    except OSError:
+        return True
+    return False
+
+
+def _digest(path: str) -> str:
+    import hashlib
+
+    digest = hashlib.sha256()
+    with io.FileIO(path) as file:
+        while part := file.read(1 << 20):
+            digest.update(part)
+    return digest.hexdigest()
+
+
+def _releases(now: str, then: str) -> tuple[str, str]:
+    """Gives the two folders to which a link has led, from two places within them."""
+    while now != then and os.path.basename(now) == os.path.basename(then):
+        now, then = os.path.dirname(now), os.path.dirname(then)
+    return now + os.sep, then + os.sep
 
 
 def _give_up(path: str) -> NoReturn:
@@ -64,21 +92,26 @@ class _Entries(list[Any]):
 class DataFiles:
     """The files that a program reads as it loads, and the folders in which it looks for them.
 
-    The node's second worker records them. Later ones get a copy of each that has changed.
+    The node's second worker records them. Later ones get a copy of each that has changed, and its old status.
+    A file that changes after a worker has first touched it is the program's own, such as a cache, and is not pinned.
     """
 
     def __init__(self, saved: dict[str, Any] | None, script_folder: str) -> None:
         self.recording = saved is None
         self.roots = [os.getcwd(), script_folder]
         """A deploy may have moved a link to either."""
-        saved = saved or {"roots": self.roots, "files": {}, "listings": {}}
+        saved = saved or {"roots": self.roots, "files": {}, "listings": {}, "statuses": {}}
         then: list[str] = saved["roots"]
-        self._moved = [(new + os.sep, old + os.sep) for new, old in zip(self.roots, then) if new != old]
-        self.files: dict[str, tuple[Stamp, bytes | None]] = saved["files"]
-        """By their paths. Those that there was no room for have no content."""
+        self._moved = [_releases(new, old) for new, old in zip(self.roots, then) if new != old]
+        self.files: dict[str, tuple[Stamp, bytes | str]] = saved["files"]
+        """By their paths. Those that there was no room for have a digest for their content."""
         self.listings: dict[str, list[str]] = saved["listings"]
         """The names of folders end in a slash."""
+        self.statuses: dict[str, Any] = saved["statuses"]
+        """Of those files and folders, and of all that is listed, as arguments for ``os.stat_result``."""
         self._room = _MOST_DATA
+        self._touched: dict[str, Stamp | None] = {}
+        self._wrapped: list[tuple[Any, str, Any, Any]] = []
         self._from_disk: dict[str, Stamp] = {}
         self._loading = False
 
@@ -92,17 +125,29 @@ class DataFiles:
             return get_data(loader, path) if content is None else content
 
         setattr(SourceFileLoader, "get_data", get_pinned_data)
-        for module, name in (builtins, "open"), (io, "open"), (os, "listdir"), (os, "scandir"):
-            setattr(module, name, getattr(self, name))
-        os.supports_fd |= {self.listdir, self.scandir}
+        for module in builtins, io:
+            self._wrap(module, "open", self.open)
+        self._wrap(os, "listdir", self.listdir)
+        self._wrap(os, "scandir", self.scandir)
+        for name in "stat", "lstat":
+            self._wrap(os, name, partial(self._status, getattr(os, name)))
+        for name in "rename", "replace":
+            self._wrap(os, name, partial(self._move, getattr(os, name)))
+
+    def _wrap(self, module: Any, name: str, wrapper: Any) -> None:
+        real = getattr(module, name)
+        self._wrapped.append((module, name, real, wrapper))
+        setattr(module, name, wrapper)
+        for functions in os.supports_fd, os.supports_dir_fd, os.supports_follow_symlinks:
+            if real in functions:
+                functions.add(wrapper)
 
     def end(self) -> None:
         """Is for the end of the loading. What a provider reads later comes from the disk."""
-        if self._loading:
-            self._loading = False
-            for module, name in (builtins, "open"), (io, "open"), (os, "listdir"), (os, "scandir"):
-                if getattr(module, name) == getattr(self, name):
-                    setattr(module, name, getattr(self, "_" + name))
+        self._loading = False
+        for module, name, real, wrapper in self._wrapped:
+            if getattr(module, name) is wrapper:
+                setattr(module, name, real)
         for path, stamp in self._from_disk.items():
             if _stamp(path) != stamp:  # perhaps while it was being read
                 _give_up(path)
@@ -111,7 +156,9 @@ class DataFiles:
         return bool(self.listings or self._moved) or any(_stamp(path) != kept[0] for path, kept in self.files.items())
 
     def open(self, file: Any, mode: str = "r", *rest: Any, **named: Any) -> Any:
-        content = self.replacement(file) if set(mode) <= set("rbt") and "opener" not in named else None
+        if not set(mode) <= set("rbt"):
+            self._unpin(file)
+        content = None if not set(mode) <= set("rbt") or "opener" in named else self.replacement(file)
         if content is None:
             return self._open(file, mode, *rest, **named)
         import tempfile
@@ -130,8 +177,41 @@ class DataFiles:
         names = self._listing(path)
         if names is None:
             return self._scandir(path)
-        entries = {entry.name: entry for entry in self._scandir(path)}
+        entries = {} if _is_gone(path) else {entry.name: entry for entry in self._scandir(path)}
         return _Entries(entries.get(name.removesuffix(os.sep)) or _Deleted(os.fspath(path), name) for name in names)
+
+    def _status(self, on_disk: Any, path: Any, **named: Any) -> Any:
+        key = "" if self.recording or named.get("dir_fd") is not None else self._key(path, self.statuses)
+        if key in self.statuses:
+            stamp = self._touch(path, key)
+            changed = key in self.files and stamp != self.files[key][0]
+            if (changed and on_disk is _stat) or (self._is_kept(key) and _is_gone(path)):
+                return os.stat_result(*self.statuses[key])
+        return on_disk(path, **named)
+
+    def _move(self, on_disk: Any, src: Any, dst: Any, **named: Any) -> None:
+        on_disk(src, dst, **named)
+        self._unpin(src)
+        self._unpin(dst)
+
+    def _is_kept(self, key: str) -> bool:
+        return key in self.statuses and (key in self.files or key in self.listings or os.path.dirname(key) in self.listings)
+
+    def _touch(self, path: Any, key: str) -> Stamp | None:
+        stamp = _stamp(path)
+        if self._touched.setdefault(key, stamp) != stamp:
+            self._unpin(path)
+        return stamp
+
+    def _unpin(self, path: Any) -> None:
+        if key := self._key(path, self.files):
+            self.files.pop(key, None)
+            self.statuses.pop(key, None)
+            self._from_disk.pop(os.path.abspath(path), None)
+
+    def _record_status(self, path: Any, key: str) -> None:
+        with suppress(OSError):  # a link that leads nowhere
+            self.statuses[key] = _stat(path).__reduce__()[1]
 
     def _key(self, path: Any, known: dict[str, Any]) -> str:
         """Is empty for what is never pinned."""
@@ -146,50 +226,66 @@ class DataFiles:
     def replacement(self, path: Any) -> bytes | None:
         """Is None if the file on the disk will do."""
         key = self._key(path, self.files)
-        stamp = _stamp(path) if key else None
+        stamp = self._touch(path, key) if key else None
         if self.recording and stamp and key not in self.files:
-            content = None
+            self._record_status(path, key)
             if stamp[1] <= self._room:
                 with io.FileIO(path) as file:
-                    content, self._room = file.readall(), self._room - stamp[1]
-            self.files[key] = (stamp, content)
+                    self.files[key], self._room = (stamp, file.readall()), self._room - stamp[1]
+            else:
+                self.files[key] = (stamp, _digest(path))
         if self.recording or key not in self.files:
             return None
         pinned, content = self.files[key]
-        if stamp == pinned:
-            self._from_disk[os.path.abspath(path)] = pinned
-            return None
-        return _give_up(key) if content is None else content
+        if stamp != pinned and isinstance(content, bytes):
+            return content
+        if stamp is None or (stamp != pinned and _digest(path) != content):
+            _give_up(key)
+        self._from_disk[os.path.abspath(path)] = stamp
+        return None
 
     def _listing(self, path: Any) -> list[str] | None:
         key = self._key(path, self.listings)
         if self.recording and key:
-            self.listings[key] = [entry.name + os.sep * entry.is_dir() for entry in self._scandir(path)]
-        return None if self.recording else self.listings.get(key)
+            entries = list(self._scandir(path))
+            self.listings[key] = [entry.name + os.sep * entry.is_dir() for entry in entries]
+            self._record_status(path, key)
+            for entry in entries:
+                self._record_status(entry, os.path.join(key, entry.name))
+        if self.recording:
+            return None
+        if key not in self.listings and self._is_kept(key) and _is_gone(path):
+            return []  # nothing was loaded from it
+        return self.listings.get(key)
 
 
 class _Deleted:
-    """Stands for the ``os.DirEntry`` of a file that a deploy has deleted."""
+    """Stands for the ``os.DirEntry`` of what a deploy has deleted."""
 
     def __init__(self, folder: str, name: str) -> None:
         self.name, self.path = name.removesuffix(os.sep), os.path.join(folder, name.removesuffix(os.sep))
-        if name.endswith(os.sep):  # so it was a folder
-            _give_up(self.path)
+        self._is_folder = name.endswith(os.sep)
 
     def __fspath__(self) -> str:
         return self.path
 
-    def __getattr__(self, name: str) -> NoReturn:
-        _give_up(self.path)
+    def stat(self, **_: Any) -> os.stat_result:
+        return os.stat(self.path)
+
+    def inode(self) -> int:
+        return self.stat().st_ino
 
     def is_dir(self, **_: Any) -> bool:
+        return self._is_folder
+
+    def is_junction(self) -> bool:
         return False
 
     def is_symlink(self) -> bool:
         return False
 
     def is_file(self, **_: Any) -> bool:
-        return True
+        return not self._is_folder
 
 
 class Pin:
