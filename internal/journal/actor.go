@@ -21,7 +21,7 @@ import (
 // It is for one goroutine at a time.
 type Actor struct {
 	s *Activator
-	owner
+	Name
 	activation uint64
 	follows    uint64
 	position   ident.Position
@@ -39,10 +39,11 @@ type Actor struct {
 	unsavedItems unsavedItems
 }
 
-// absences is what an actor has been found not to have, so that it need not look again.
+// absences is what an actor has been found to have or to lack, so that it need not look again.
 type absences struct {
-	stranger string      // a sender that has no count, until the next draft is staged
-	timers   *TimerOrder // nil until a timer comes to its turn, or is the actor's first
+	sender string      // whose count has been looked for, until the next draft is staged
+	count  *pb.Count   // that one, or an empty one. It must not be changed.
+	timers *TimerOrder // nil until a timer comes to its turn, or is the actor's first
 }
 
 func (a *Actor) absences() *absences {
@@ -66,14 +67,20 @@ type Activator struct {
 	activations  atomic.Uint64
 	packed       packedActors
 	coldness     coldness
+	timers       *agendaCache
 	afterErasure func(error)    // runs when a turn that erases is settled, before it is answered
 	oldValues    *sweepProgress // reopened by a turn that writes one
 }
 
-// Activate reads an actor's head. That is all there is to recover.
-func (s *Activator) Activate(a ident.Actor) (*Actor, error) {
-	o, readAt := ownerOf(a), s.applied.Load()+1 // before the read, which may see more but not less
-	if packed := s.unpack(o); packed != nil {
+// Activate is [Activator.Load] by an address.
+func (s *Activator) Activate(a ident.Actor) (*Actor, error) { return s.Load(NameOf(a)) }
+
+// Load unpacks an actor, or reads its head. That is all there is to recover.
+func (s *Activator) Load(n Name) (*Actor, error) {
+	o, readAt := n.owner, s.applied.Load()+1 // before the read, which may see more but not less
+	var record [1][]byte
+	s.packed.take([]Name{n}, record[:])
+	if packed := s.unpack(n, record[0]); packed != nil {
 		return packed, s.checked(nil)
 	}
 	began := time.Now()
@@ -82,7 +89,7 @@ func (s *Activator) Activate(a ident.Actor) (*Actor, error) {
 	parted := app.RefOf(head.State) != nil
 	err = cmp.Or(err, s.join(o.slice, head))
 	return &Actor{
-		s: s, owner: o, activation: s.activations.Add(1), follows: head.Activation, readAt: readAt,
+		s: s, Name: n, activation: s.activations.Add(1), follows: head.Activation, readAt: readAt,
 		position: ident.Position(head.Position), state: app.State{Version: head.StateVersion, Data: head.State},
 		parted: parted, names: namesOf(head), timerless: head.Activation == 0,
 	}, s.checked(err)
@@ -98,7 +105,7 @@ func (a *Actor) advance(d *Draft) {
 		a.TimerOrder()
 	}
 	if a.absent != nil && a.absent.timers != nil {
-		a.absent.stranger = ""
+		a.absent.sender, a.absent.count = "", nil
 		a.absent.timers.follow(d.turn.Writes)
 	} else {
 		a.absent = nil
@@ -129,8 +136,11 @@ func (a *Actor) State() app.State { return a.state }
 func (a *Actor) KnowsItsRows() bool { return a.names.all }
 
 // Bytes is the variable part of the memory that the Actor takes, once its turns are saved.
-func (a *Actor) Bytes() int {
-	return len(a.address) + cap(a.state.Data) + cap(a.names.hashes) + a.unsavedItems.bytes() + a.absent.bytes()
+func (a *Actor) Bytes() int { return a.plainBytes() + a.unsavedItems.bytes() }
+
+// plainBytes leaves out what is known of collections.
+func (a *Actor) plainBytes() int {
+	return len(a.address) + cap(a.state.Data) + cap(a.names.hashes) + a.absent.bytes()
 }
 
 // lookup reads one of the actor's rows.
