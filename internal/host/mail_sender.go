@@ -17,6 +17,9 @@ const (
 	batchMail = 128
 	// gatherMail is how long a mail sender lets mail gather, once that comes more than one at a time.
 	gatherMail = 2 * time.Millisecond
+	// A busy node lets it gather for up to gatherRounds of its rounds, until each node's parcel has about worthParcel deliveries.
+	// A parcel costs as much as several of those, and in a large cluster nearly every one would otherwise travel alone.
+	gatherRounds, worthParcel = 2, 8
 )
 
 // mailSender is the queue of one kind of mail, from all of a node's shards, and the goroutine that serves it.
@@ -48,7 +51,7 @@ func (r *relay) senderOf(kind journal.Topic) *mailSender {
 }
 
 func (s *mailSender) run(quit context.Context) {
-	window := newMailWindow()
+	window, last := newMailWindow(), time.Now()
 	for {
 		select {
 		case <-s.wake:
@@ -56,6 +59,8 @@ func (s *mailSender) run(quit context.Context) {
 			return
 		}
 		batch, reads, full := s.fill()
+		pause := pauseAfter(batch, time.Since(last))
+		last = time.Now()
 		if s.kind.Chained() { // Other mail has a client or a timer to pace it, and must keep up with those.
 			for part := range slices.Chunk(batch, batchMail) {
 				window.enter(quit, part)
@@ -69,10 +74,27 @@ func (s *mailSender) run(quit context.Context) {
 		}
 		if full {
 			wake.Up(s.wake)
-		} else if len(batch) > 1 && reads == 0 {
-			time.Sleep(gatherMail)
+		} else if reads == 0 || pause > gatherMail {
+			time.Sleep(pause)
 		}
 	}
+}
+
+// pauseAfter is how long the next batch gathers, if this one has for so long.
+func pauseAfter(batch []*delivery, gathered time.Duration) time.Duration {
+	if len(batch) < 2 {
+		return 0
+	}
+	var longest time.Duration
+	if r := batch[0].route.topic.outbox.rounds; r != nil {
+		longest = gatherRounds * r.Round()
+	}
+	nodes := map[uint64]bool{}
+	for _, d := range batch {
+		nodes[d.path[byNode].who] = true
+	}
+	worthwhile := min(gathered, longest) * time.Duration(worthParcel*len(nodes)) / time.Duration(len(batch))
+	return max(min(worthwhile, longest), gatherMail)
 }
 
 // fill takes the next batch. Backlogs take turns with the ready routes, or those that never run out of mail would keep their credit for ever.

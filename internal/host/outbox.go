@@ -19,7 +19,8 @@ import (
 // in a backlog, or as deferred.
 type outbox struct {
 	session *journal.Session
-	trims   chan struct{} // told when delivered is no longer empty
+	rounds  journal.Rounds // nil if its log has none
+	trims   chan struct{}  // told when delivered is no longer empty
 
 	checking sync.Mutex // guards ended, after which no check begins
 	ended    bool
@@ -37,8 +38,9 @@ type outbox struct {
 }
 
 func newOutbox(session *journal.Session) *outbox {
+	rounds, _ := session.Log.(journal.Rounds)
 	return &outbox{
-		session: session, trims: make(chan struct{}, 1),
+		session: session, rounds: rounds, trims: make(chan struct{}, 1),
 		routes: map[journal.Route]*route{}, topics: map[journal.Topic]*topic{}, asleep: map[context.Context]*sleep{},
 	}
 }

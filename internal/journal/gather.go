@@ -49,6 +49,7 @@ func (t *tempo) window() int {
 
 // Rounds is a [Log] that has the shards of a busy node propose together, however quiet each of them is.
 type Rounds interface {
+	Round() time.Duration
 	Gathers() bool
 	AtNextRound(propose func())
 }

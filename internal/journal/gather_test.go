@@ -41,6 +41,8 @@ type slowRounds struct {
 	entries int
 }
 
+func (*slowRounds) Round() time.Duration { return 8 * time.Millisecond }
+
 func (*slowRounds) Gathers() bool { return true }
 
 func (*slowRounds) AtNextRound(propose func()) { time.AfterFunc(8*time.Millisecond, propose) }

@@ -60,7 +60,9 @@ func (c *commitScheduler) gathers() bool {
 	return c.round() != 0
 }
 
-// round is the period of the rounds, or zero unless the node is busy.
+// Round is the period of the node's rounds, or zero unless it is busy.
+func (l *Lead) Round() time.Duration { return l.g.store.scheduler.round() }
+
 func (c *commitScheduler) round() time.Duration { return time.Duration(c.period.Load()) }
 
 // AtNextRound has propose called once, on another goroutine, within [longestPressedRound]. It must not block.
