@@ -22,11 +22,13 @@ The worst were of busy actors, and first left the client after 7 s. Once commits
 
 Two clusters ran side by side on four shared cores, at 2,000 events a second on uneven keys. Both had the changes of 680. A cell is the p99 and the longest wait of a send, and the longest read, in seconds. No answer was wrong.
 
-| Syncs, ms | Before | After |
-| --- | --- | --- |
-| 100 to 350 | 3.2; 3.8; 1.7 | 1.3; 1.6; 0.2 |
-| 150 to 600 | 6.9; 8.4; 2.4 | 1.8; 2.1; 0.3 |
-| 150 to 600 | 6.8; 9.1; 2.5 | 2.1; 2.7; 0.4 |
+| Syncs, ms | Before | The client's 1 and 2 alone | The node's 3 alone | All three |
+| --- | --- | --- | --- | --- |
+| 100 to 350 | 3.2; 3.8; 1.7 | 2.3; 3.2; 1.1 | 1.1; 1.5; 0.1 | 1.3; 1.6; 0.2 |
+| 150 to 600 | 6.9; 8.4; 2.4 | 4.9; 5.6; 2.4 | 2.3; 2.8; 0.6 | 1.8; 2.1; 0.3 |
+| 150 to 600 | 6.8; 9.1; 2.5 | 3.4; 4.2; 1.4 | 4.2; 7.4; 0.1 | 2.1; 2.7; 0.4 |
+
+The middle columns are of a later sitting. So the hand-overs were the larger part, and the client's changes matter once attempts run out. We did not measure 1 and 2 apart.
 
 A commit there takes up to two syncs, so the limit is 0.7 or 1.2 s. A first sitting of four clusters at once, beside a compiler, was short of processors: all waited 9 to 17 s, and the new code was no better.
 

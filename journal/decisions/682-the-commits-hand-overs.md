@@ -51,8 +51,9 @@ None stands clear of the noise. A hop that is removed only waits for the same pr
 
 In a profile of thin batches, requests were 18% of the CPU, all under a group's lock 16%, applying 14% and peers' sockets about 10%. It was flat within those. At the target's shape, Raft is 4% and TLS writes 3%.
 
-**Mail probably makes most of the packets.** On the nine nodes a node wrote 31 in a round, of which Raft needs 6 and reads about 5. A kind of mail gathers for 2 ms, so on 36 machines nearly every piece would travel alone.
-Commit 43f12dc0 lets a busy node's mail gather for up to two rounds, until its parcels have 8 deliveries. **It is not in,** since the last row above shows no gain, and a fee's charge would come about 7 ms later.
+**Mail may make most of the packets.** That is inferred, and not counted. On the nine nodes a node wrote 31 in a round, of which Raft needs 6 and reads about 5. A kind of mail gathers for 2 ms, so on 36 machines nearly every piece would travel alone.
+Commit 43f12dc0 lets a busy node's mail gather for up to two rounds, until its parcels have 8 deliveries. **It is not in,** since the last row above shows no gain, and a fee's charge should come about 7 ms later.
+On three nodes, with three times the usual fees, a fixed 16 ms took the packets for an event only from 0.67 to 0.60, in one pair of runs.
 Packets cost far more on virtual machines than on loopback, so it is the first thing to try on those.
 
 ## What stands in the way
