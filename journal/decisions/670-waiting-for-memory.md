@@ -17,8 +17,8 @@ The machine was busy, and one build's runs differed by a quarter. So each change
 | **Actors are unpacked a lane's batch at a time, and packed in groups.** A short loop first reads a byte of all that is needed, so the misses overlap. An activation has one hash and one copy of its address, and a packed state leaves out its schema. | Side by side, 62.3 to 59.3 µs. Activation went from 3.3 to 2.3 and eviction from 2.0 to 1.4. Admission rose from 2.2 to 2.6, since the address is made there. |
 | **Each slice's next timers are in memory.** The scan had opened an iterator of Pebble and sought, for nearly every timer. | The scan went from 4.4% of the node to 1.7%. |
 | **A sender's count is read once** for a piece of mail, and not again for its turn. | From 1.1% to 0.3% |
-| **Long batches stay in the express lane.** One over 16 KiB had sent its connection to `net/http`, and at saturation that was every connection. | Not timed alone |
-| A turn looks up its handler and its gate once. Ids are checked, and the kinds of receipt listed, without garbage. | Not timed alone |
+| **Long batches stay in the express lane.** One over 16 KiB had sent its connection to `net/http`, and at saturation that was every connection. | The time in HTTP outside the gateway went from 2.2 to 1.6 µs. The whole was within the noise: 56 before, and 61 after. |
+| A turn looks up its handler and its gate once. Ids are checked, and the kinds of receipt listed, without garbage. | Within the noise: 61 before and 54 after, but stages that it does not touch fell by a tenth too. We reckon 0.7 µs. |
 
 Together, on a quiet machine of 32 cores, in `make bench` with the old profile for the compiler. The runs alternated, and no answer was wrong.
 
@@ -34,6 +34,18 @@ The first run was the machine's first, which is always slow. **At light load not
 
 The benchmark's timers are due within two seconds, so they never leave memory. Those that were set long before are read eight at a time. That case was not timed.
 
+## A fresh profile for the compiler
+
+It comes of three nodes under three loads: saturated, light with Zipf keys, and plain HTTP. These runs alternated on the quiet machine, on a later commit that has others' gains too.
+
+| Saturated | µs an event | Thousands a second |
+| --- | --- | --- |
+| No profile, as in users' programs | 88.3, 82.8, 77.4 | 223, 240, 252 |
+| The old one | 82.1, 81.7, 81.5 | 243, 247, 237 |
+| **The fresh one** | 79.2, 78.7, 77.6 | 247, 252, 245 |
+
+It beats the old one by 4%, and is kept. The runs without any spread too widely to say what a profile gains.
+
 ## The timers in memory
 
 A slice's cache covers a span of due times, and within that has exactly the disk's rows. Every draft's changes go in before its answer. A read of the disk is kept only if no change went in meanwhile.
@@ -45,7 +57,7 @@ A slice's cache covers a span of due times, and within that has exactly the disk
 | A cache for every slice, made with the session | 0.8 MB on a node that hosts them all. The test of idle actors' memory caught that. |
 | **A cache for each slice that has had a timer** | Chosen. At most 512 bytes of rows each, within an eighth of the idle actors' budget, and 80 bytes beside. All counts against that budget. |
 
-A restart reads what it did before. Large states were not measured; those over 8 KiB are never packed.
+A restart reads what it did before. Large states and a deep store were not measured. States over 8 KiB are never packed.
 
 ## The two costs that were new in version 14
 
