@@ -64,6 +64,8 @@ A restart reads what it did before. Large states and a deep store were not measu
 - [The gate for runs that compute](645-a-gate-for-runs-that-compute.md) took 0.23 µs of that node's 39, and 0.4% of the three nodes. Half of it was the look-up by name, which is gone.
 - [The checks of a load](630-a-load-loses-nothing.md) are in the Python library. A Go program runs none, and that entry has their cost.
 
+Under the race detector, three of the host's tests took 6.9, 3.4 and 2.9 s at 0c2b6e74, and 5.8, 6.1 and 3.2 s now. That is one run, side by side on a busy machine, and does not show whether they have become slower.
+
 ## What failed
 
 - **Starting lanes on a tick,** so that light load has batches too. We switched between four delays every 100 ms within one run. At 25,000 a second on one node, 0.5, 1 and 2 ms saved 3, 4 and 6% of the processor time.
