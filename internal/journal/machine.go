@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"time"
+	"unsafe"
 
 	"github.com/keelhaul/keelhaul/internal/base/codec"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
@@ -205,6 +206,7 @@ func (a *appender) entry(e *pb.Entry, v *Verdict) error {
 		a.value = slices.Grow(a.value[:0], size)
 		_, _ = h.MarshalToSizedBufferVT(a.value[:size]) // see [codec.Encode]
 		a.set(h.owner, kindHead, nil, nil, a.value[:size])
+		a.Write.Quote(h.State, h.Names)
 	}
 	if cap(a.value) > maxScratch {
 		a.value = nil
@@ -356,9 +358,16 @@ func (a *appender) replace(o owner, w *pb.Write) error {
 func (a *appender) set(o owner, k kind, order, name, value []byte) {
 	a.key = o.appendKey(a.key[:0], k, order, name)
 	a.Write.Set(a.key, value)
+	a.Write.Quote(order, o.addressBytes(), name, value)
 }
 
 func (a *appender) delete(o owner, k kind, order, name []byte) {
 	a.key = o.appendKey(a.key[:0], k, order, name)
 	a.Write.Delete(a.key)
+	a.Write.Quote(order, o.addressBytes(), name)
+}
+
+// addressBytes is the address itself, and no copy, so that the log can tell where its entry has it.
+func (o owner) addressBytes() []byte {
+	return unsafe.Slice(unsafe.StringData(o.address), len(o.address))
 }

@@ -147,6 +147,7 @@ func (s *supervisor) review() {
 		return
 	}
 	s.disk.Fail(table.CheckVersion(s.cfg.ClusterVersion)) // before the store meets an entry that it cannot apply
+	s.disk.UseVersion(table.ClusterVersion)
 	s.disk.SetAlone(len(table.Members) == 1)
 	if !s.active.Load() && s.disk.Trusted() && s.disk.Err() == nil {
 		s.guard.Review()

@@ -118,6 +118,7 @@ func (g *group) apply(e *raftpb.Entry) error {
 	tx.Opening, tx.room.memory = g.opening, g.store.memory
 	defer tx.room.release()
 	defer tx.Write.Close()
+	tx.Write.Applies(g.shard, e.GetIndex(), appendEntryHeader(make([]byte, 0, 48), e), e.Data)
 	eff, err := g.run(&tx, e)
 	if err != nil {
 		return err

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	pb "github.com/keelhaul/keelhaul/internal/replication/replicationpb"
@@ -21,6 +22,17 @@ func raftEntry(e *pb.Entry) *raftpb.Entry {
 
 func wireEntry(e *raftpb.Entry) *pb.Entry {
 	return &pb.Entry{Term: e.GetTerm(), Index: e.GetIndex(), Type: int32(e.GetType()), Data: e.Data}
+}
+
+// entryDataField is the number of Entry.data, the last of its fields in replication.proto.
+const entryDataField = 4
+
+// appendEntryHeader adds what the encoding of a [wireEntry] has before its data, if it has any.
+func appendEntryHeader(to []byte, e *raftpb.Entry) []byte {
+	header := pb.Entry{Term: e.GetTerm(), Index: e.GetIndex(), Type: int32(e.GetType())}
+	to = append(to, make([]byte, header.SizeVT())...)
+	_, _ = header.MarshalToSizedBufferVT(to) // see [codec.Encode]
+	return protowire.AppendVarint(protowire.AppendTag(to, entryDataField, protowire.BytesType), uint64(len(e.Data)))
 }
 
 func wireMessage(m *raftpb.Message) *pb.Message {

@@ -12,6 +12,8 @@ type Batch struct {
 	store   *Store
 	rows    *memtable.Batch
 	entries []entryWrite
+	quotes  *quotes // nil unless the rows may quote an entry
+	last    int     // where in the rows the last Set or Delete begins
 }
 
 // maxSpareBatch is the size of the largest whose memory is used again.
@@ -25,10 +27,16 @@ func (s *Store) NewBatch() *Batch {
 }
 
 // Set adds or replaces a row.
-func (b *Batch) Set(key, value []byte) { b.rows.Add(memtable.Set, key, value) }
+func (b *Batch) Set(key, value []byte) {
+	b.last = b.Len()
+	b.rows.Add(memtable.Set, key, value)
+}
 
 // Delete removes a row, if it exists.
-func (b *Batch) Delete(key []byte) { b.rows.Add(memtable.Delete, key, nil) }
+func (b *Batch) Delete(key []byte) {
+	b.last = b.Len()
+	b.rows.Add(memtable.Delete, key, nil)
+}
 
 // DeleteSpan removes all rows of a span, at a cost that does not depend on their number.
 func (b *Batch) DeleteSpan(s Span) { b.rows.Add(memtable.DeleteSpan, s.Start, s.End) }
@@ -56,7 +64,8 @@ func (b *Batch) Writes() iter.Seq2[[]byte, []byte] {
 // Reset makes the batch empty again.
 func (b *Batch) Reset() {
 	b.rows.Reset()
-	b.entries = nil
+	b.quotes.release()
+	b.entries, b.quotes, b.last = nil, nil, 0
 }
 
 // Commit shows the writes to readers. It does not make them durable: see [Disk.Sync].
@@ -73,6 +82,7 @@ func (b *Batch) Close() error {
 		b.rows.Reset()
 		spareBatches.Put(b.rows)
 	}
-	b.rows = nil
+	b.quotes.release()
+	b.rows, b.quotes = nil, nil
 	return nil
 }

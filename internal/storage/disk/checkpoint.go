@@ -160,16 +160,17 @@ func (c *checkpointer) step() error {
 func (c *checkpointer) checkpoint() (wal.Position, error) {
 	c.busy <- struct{}{}
 	defer func() { <-c.busy }()
-	if err := c.store.log.SyncAll(); err != nil {
+	cut, err := c.store.log.Cut()
+	if err != nil {
 		return wal.Position{}, err
 	}
-	if err := c.advance(c.store.log.Durable(), func() {}); err != nil {
+	if err := c.advance(cut, func() {}); err != nil {
 		return wal.Position{}, err
 	}
 	if err := c.store.flusher.flush(); err != nil {
 		return wal.Position{}, err
 	}
-	err := c.release()
+	err = c.release()
 	return c.start.from, err
 }
 

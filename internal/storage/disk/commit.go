@@ -13,6 +13,7 @@ import (
 //	count:4 (shard:4 index:8 end:8 size:4 value)* rows
 //
 // The first part is its writes of entries, and rows is the rest, as package memtable encodes it.
+// The rows that an entry gave are mostly logged in a shorter form: see quote.go.
 const countSize, entryHeaderSize = 4, 24
 
 // commit logs a batch and then shows it to readers. It does not wait for an fsync.
@@ -43,7 +44,10 @@ func (s *Store) commit(b *Batch) wal.Position {
 		return wal.Position{}
 	}
 	defer s.commits.begin().Done()
-	at := s.log.Append(size, b.encode)
+	at, logged := b.logQuoting()
+	if !logged {
+		at = s.log.Append(size, b.encode)
+	}
 	s.apply(b, at)
 	return at
 }
@@ -83,11 +87,24 @@ func (b *Batch) encode(record []byte) {
 }
 
 // replay applies a record again. The log has shown that encode wrote it, so it is well formed.
-func (s *Store) replay(r wal.Record) {
+// The reader is for the entry that it may quote.
+func (s *Store) replay(r wal.Record, log *wal.Reader) (err error) {
 	b := s.NewBatch()
 	defer b.Close()
-	rest := r.Data[countSize:]
-	for range binary.BigEndian.Uint32(r.Data) {
+	var rows []byte
+	if r.Data[0] != quotingRecord {
+		rows = b.decodeEntries(r.Data)
+	} else if rows, err = unquote(r, log); err != nil {
+		return err
+	}
+	b.rows.Load(rows)
+	s.apply(b, r.At)
+	return nil
+}
+
+func (b *Batch) decodeEntries(record []byte) (rows []byte) {
+	rest := record[countSize:]
+	for range binary.BigEndian.Uint32(record) {
 		end := entryHeaderSize + binary.BigEndian.Uint32(rest[20:])
 		b.entries = append(b.entries, entryWrite{
 			shard: ident.Shard(binary.BigEndian.Uint32(rest)),
@@ -96,8 +113,7 @@ func (s *Store) replay(r wal.Record) {
 		})
 		rest = rest[end:]
 	}
-	b.rows.Load(rest)
-	s.apply(b, r.At)
+	return rest
 }
 
 // underWay counts the commits that may be in the log and not yet in the memtable.

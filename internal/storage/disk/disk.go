@@ -81,6 +81,7 @@ type Disk struct {
 	flusher     flusher
 	maintenance *maintenance
 	waits       *writeWaits
+	mayQuote    chan struct{} // see [Disk.UseVersion]
 
 	name    string
 	node    ident.Node
@@ -213,6 +214,8 @@ func open(e env.Env, folder *folder, name string, s settings) (*Disk, error) {
 	e.Metrics.MustRegister(d.metrics)
 	d.stopped.Go(d.saveMarks)
 	d.stopped.Go(d.saveClaims)
+	d.mayQuote = make(chan struct{}, 1)
+	d.stopped.Go(d.beginQuoting)
 	d.watching.Go(func() { d.debt.watch(d.DB.tree, d.stop) })
 	d.watching.Go(d.checkpoints.run)
 	d.watching.Go(func() { d.maintenance.run(d.stop, d.failed) })

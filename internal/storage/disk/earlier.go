@@ -13,7 +13,7 @@ import (
 // checkFormat fails unless this program reads a folder that names that format.
 func checkFormat(v int) error {
 	switch {
-	case v == format, v == convertedFormat, oldestFormat <= v && v <= lastReleasedFormat:
+	case v == format, v == convertedFormat, v == quotingFormat, oldestFormat <= v && v <= lastReleasedFormat:
 		return nil
 	case v < oldestFormat:
 		return fmt.Errorf("it is in format %d, whose data this program takes only from a backup: run the version that wrote it, "+
@@ -30,7 +30,8 @@ type Earlier struct{ folder *folder }
 func OpenEarlier(e env.Env, dir string) (*Earlier, error) {
 	names, _ := e.FS.List(dir) // if that fails, Open says why
 	kept := slices.Contains(names, formatName(format)) && slices.Contains(names, baselineName)
-	if kept || slices.Contains(names, formatName(convertedFormat)) || !slices.ContainsFunc(names, isFormatName) {
+	later := slices.Contains(names, formatName(convertedFormat)) || slices.Contains(names, formatName(quotingFormat))
+	if kept || later || !slices.ContainsFunc(names, isFormatName) {
 		return nil, nil
 	}
 	f, err := lockFolder(e, dir)

@@ -11,6 +11,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/base/limits"
@@ -104,6 +105,8 @@ type entryIndex struct {
 	// writing is held from when a write of entries is logged until the tree has it too, so that
 	// log, index and tree see all such writes in one order. Its holder may wait for the disk.
 	writing chan struct{}
+	// quotable is set once records may quote entries: see [Disk.UseVersion].
+	quotable atomic.Bool
 
 	mu      sync.Mutex
 	shards  map[ident.Shard]*shardEntries

@@ -40,6 +40,8 @@ const (
 	// convertedFormat has the same bytes. Naming it shuts out the releases that open format 5
 	// while their cluster is below version 12, whose entries they could misread.
 	convertedFormat = 6
+	// quotingFormat has records that quote entries. A folder names it once its cluster has reached [quotingVersion].
+	quotingFormat = 7
 	// This program also reads those from oldestFormat, whose name the store keeps, to lastReleasedFormat.
 	// Any between that and its own are of builds that were never released.
 	oldestFormat, lastReleasedFormat = 2, 3

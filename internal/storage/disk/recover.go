@@ -36,16 +36,19 @@ func (r *recovery) run() error {
 	}
 	var stopped error
 	segment := r.start.from.Segment
+	quoted := wal.Reader{Folder: r.store.segments}
+	defer quoted.Close()
 	err := wal.Replay(r.store.segments, r.start.from, func(record wal.Record) bool {
 		if r.passed != nil && record.At.Segment > segment {
 			segment = record.At.Segment
+			quoted.Close() // a file that is open keeps its room
 			if stopped = r.passed(segment); stopped != nil {
 				return false
 			}
 		}
 		r.store.admit()
-		r.store.replay(record)
-		return true
+		stopped = r.store.replay(record, &quoted)
+		return stopped == nil
 	})
 	return cmp.Or(stopped, err)
 }

@@ -25,7 +25,7 @@ type Record struct {
 	Data []byte
 }
 
-// Replay calls visit for each record from a position that [Log.Durable] gave, until that returns
+// Replay calls visit for each record from the start of a segment or a [Log.Cut], until that returns
 // false or the log ends. It changes no file, and leaves out empty records.
 //
 // The log ends at its first bad frame. If that is the last that was written, a crash may have

@@ -101,12 +101,15 @@ type Log struct {
 	durable Position // where the frames that are not fsynced begin
 	spare   []byte   // the buffer of an earlier frame
 	written uint64
+
+	cut     Position // the latest that [Log.Cut] gave
+	cutting bool
 }
 
 // Open begins a new segment, whose number is higher than after and than any in the folder.
 //
 // It never goes on with an old one, which may end in a torn frame. So the caller must [Replay]
-// first, and before its first Append must have saved that replay now begins at [Log.Durable].
+// first, and before its first Append must have saved that replay now begins at a [Log.Cut].
 func Open(f Folder, o Options, after uint64) (*Log, error) {
 	ring, first, err := openRing(f, o, after)
 	if err != nil {
@@ -124,6 +127,12 @@ func Open(f Folder, o Options, after uint64) (*Log, error) {
 // Append adds a record of that size, and returns the position of its first byte. fill writes the
 // record, under the log's lock. Append waits for the disk only if that has fallen far behind.
 func (l *Log) Append(size int, fill func(record []byte)) Position {
+	at, _ := l.append(nil, size, fill)
+	return at
+}
+
+// append adds nothing if the record has a reference that a replay might be unable to follow.
+func (l *Log) append(ref *Reference, size int, fill func(record []byte)) (_ Position, added bool) {
 	l.mu.Lock()
 	if l.behind() && l.Waiting != nil {
 		defer l.Waiting()()
@@ -134,12 +143,18 @@ func (l *Log) Append(size int, fill func(record []byte)) Position {
 			l.frame = l.frame[:headerSize] // it will never be written
 		}
 	}
+	if ref != nil {
+		if !l.alwaysReplays(ref.To) {
+			return Position{}, false
+		}
+		l.written += uint64(ref.Saves)
+	}
 	l.frame = binary.AppendUvarint(l.frame, uint64(size))
 	at := len(l.frame)
 	l.frame = slices.Grow(l.frame, size)[:at+size]
 	fill(l.frame[at:])
 	l.last = l.start.Add(at - 1) // inside the frame, even if the record is empty
-	return l.start.Add(at)
+	return l.start.Add(at), true
 }
 
 func (l *Log) behind() bool { return int64(len(l.frame)) > max(l.SegmentBytes, minBacklog) }
@@ -218,14 +233,15 @@ func (l *Log) writeFrame() {
 	l.synced.Broadcast()
 }
 
-// Durable is where the records begin that are not known to be on the disk. A [Replay] may begin there.
+// Durable is where the records begin that are not known to be on the disk.
 func (l *Log) Durable() Position {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.durable
 }
 
-// Written is how many bytes of frames this log has written.
+// Written is how many bytes of frames this log has written, and how many more it would have without references.
+// So it measures the work that is put into the log, by which other work keeps pace.
 func (l *Log) Written() uint64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()

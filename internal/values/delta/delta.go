@@ -27,14 +27,19 @@ func Make(old, text []byte, limit int) (delta []byte) {
 			return nil
 		}
 		length := commonPrefix(old[from:], text[literal:])
-		delta = append(binary.AppendUvarint(delta, uint64(literal)), text[:literal]...)
-		delta = binary.AppendUvarint(binary.AppendUvarint(delta, uint64(from)), uint64(length))
+		delta = AppendStep(delta, text[:literal], from, length)
 		at, text = from+length, text[literal+length:]
 	}
 	if len(delta) > limit {
 		return nil
 	}
 	return delta
+}
+
+// AppendStep adds a step to a delta: a literal, and then so many bytes of the old text.
+func AppendStep(delta, literal []byte, from, length int) []byte {
+	delta = append(binary.AppendUvarint(delta, uint64(len(literal))), literal...)
+	return binary.AppendUvarint(binary.AppendUvarint(delta, uint64(from)), uint64(length))
 }
 
 // meet finds a place where text goes on as old does, near at. If there is none, all of text is literal.
