@@ -74,6 +74,22 @@ type workload struct {
 	history     []state // after each step
 	first, next [modelShards]uint64
 	synced      atomic.Uint64 // the last step that is known to be durable
+
+	quotes bool           // applied rows are pieces of an entry, if the shard has one
+	sizes  map[string]int // of the entries
+}
+
+// quoteEntry sets rows to pieces of one of the shard's last entries.
+func (w *workload) quoteEntry(b *Batch, shard ident.Shard, now state) {
+	index := w.next[shard] - 1 - w.random.Uint64N(min(w.next[shard]-w.first[shard], 2))
+	entry := stampedEntry(now[entryName(shard, index)], index, w.sizes[entryName(shard, index)])
+	b.Applies(shard, index, nil, entry)
+	for range 3 {
+		key, value := fmt.Sprint("row ", w.random.IntN(30)), entry[:8+w.random.IntN(min(len(entry)-8, 20_000))]
+		b.Set([]byte(key), value)
+		b.Quote(value)
+		now[key] = binary.BigEndian.Uint64(value)
+	}
 }
 
 func (w *workload) step(d *Disk) {
@@ -99,7 +115,7 @@ func (w *workload) step(d *Disk) {
 			size = largeEntry
 		}
 		b.SetEntry(shard, index, stampedEntry(step, index, size))
-		now[entryName(shard, index)], w.next[shard] = step, index+1
+		now[entryName(shard, index)], w.next[shard], w.sizes[entryName(shard, index)] = step, index+1, size
 	case dice < 55 && shard == 0, dice == 45 && shard == 1: // a truncation
 		w.first[shard] += w.random.Uint64N(w.next[shard] - w.first[shard] + 1)
 		drop(shard, 0, w.first[shard])
@@ -115,6 +131,8 @@ func (w *workload) step(d *Disk) {
 			log.DeleteSpan(EntrySpan(shard)), log.Close(), d.Ingest([]*Table{rows, log})))
 		w.synced.Store(step)
 		return
+	case w.quotes && w.first[shard] < w.next[shard]:
+		w.quoteEntry(b, shard, now)
 	default: // applied rows
 		for range 3 {
 			key := fmt.Sprint("row ", w.random.IntN(30))
@@ -152,7 +170,16 @@ func TestPowerCutAtEveryStepLeavesTheStoreAsItOnceWas(t *testing.T) {
 	for seed := range uint64(3) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) { cutAtEveryStep(t, seed) })
+			synctest.Test(t, func(t *testing.T) { cutAtEveryStep(t, seed, false) })
+		})
+	}
+}
+
+func TestPowerCutAtEveryStepOfALogWithQuotes(t *testing.T) {
+	for seed := range uint64(3) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) { cutAtEveryStep(t, seed, true) })
 		})
 	}
 }
@@ -169,14 +196,14 @@ func (l lockedLinks) Link(old, path string) error {
 	return l.FS.Link(old, path)
 }
 
-func cutAtEveryStep(t *testing.T, seed uint64) {
+func cutAtEveryStep(t *testing.T, seed uint64, quotes bool) {
 	type cut struct {
 		files  *vfs.MemFS
 		before errorfs.Op
 		synced uint64
 	}
 	var (
-		w             = &workload{t: t, random: rand.New(rand.NewPCG(seed, 1)), history: []state{{}}}
+		w             = &workload{t: t, random: rand.New(rand.NewPCG(seed, 1)), history: []state{{}}, quotes: quotes, sizes: map[string]int{}}
 		files, random = vfs.NewCrashableMem(), rand.New(rand.NewPCG(seed, 2))
 		mu            sync.Mutex
 		cuts          []cut
@@ -201,6 +228,9 @@ func cutAtEveryStep(t *testing.T, seed uint64) {
 	enrol(t, d)
 	flushes -= int64(d.db.Metrics().Ingest.Count)
 	for step := 1; step <= 250; step++ {
+		if quotes {
+			useQuotes(d)
+		}
 		w.step(d)
 		if step%100 == 50 {
 			d.flusher.begin() // so few rows never fill a window

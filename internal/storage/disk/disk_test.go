@@ -183,7 +183,7 @@ func TestOpenRefusesTheWrongFolder(t *testing.T) {
 		wantError(t, err, `belongs to node "n1", not "n2"`)
 
 		// Beside a store of an older format, a node would start as if its disk were lost.
-		for _, other := range []int{oldestFormat - 1, convertedFormat + 1} {
+		for _, other := range []int{oldestFormat - 1, quotingFormat + 1} {
 			store := fmt.Sprint(testDir, "/", storePrefix, other)
 			must(t, files.MkdirAll(store, 0o700))
 			_, err = tryOpen(files, "n1")

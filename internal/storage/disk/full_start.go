@@ -11,7 +11,7 @@ import (
 
 // A start removes no file until it has succeeded (see [retainer]), and to succeed it must write. On a disk that is too
 // full for that, the store is first checked without a write. The files that it does not need are then removed,
-// and a second start frees each segment of the log as soon as it has replayed it. A segment has most
+// and a second start frees each segment of the log as soon as it has replayed it. A segment has room for most
 // rows twice, once in their entry, so it gives back more than their flush takes.
 
 // removeLitter reports whether the store is sound. If not, it removes nothing.

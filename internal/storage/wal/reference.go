@@ -5,6 +5,9 @@ package wal
 // Invariant: no replay begins between the two. A replay begins only at the start of a segment or at a [Log.Cut],
 // and no reference reaches back across either. So whoever reads a record has just read the one that it
 // refers to, whole and genuine, and no segment is kept or needed for the sake of another.
+//
+// What a reference saves is the device's bandwidth, and not its room: a segment ends where it would have been full
+// without any. So its size still bounds the work of its replay, and the room that its records take elsewhere.
 
 // Reference describes what a record takes from an earlier one.
 type Reference struct {

@@ -92,8 +92,10 @@ func openRing(f Folder, o Options, after uint64) (*ring, *segment, error) {
 	return r, first, err
 }
 
-// successor is told how far the present segment is filled. If that should end there, it returns the next.
-func (r *ring) successor(present *segment, filled int64) (*segment, error) {
+// successor is told how far the present segment is written, and how much references have saved in it.
+// If it should end there, it returns the next.
+func (r *ring) successor(present *segment, written, saved int64) (*segment, error) {
+	filled := written + saved // see [Reference]
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	hurry := present.number < r.renewAt
@@ -116,7 +118,7 @@ func (r *ring) successor(present *segment, filled int64) (*segment, error) {
 	if next == nil || !hurry && filled < present.size-present.size/16 {
 		return nil, r.err
 	}
-	r.ended = append(r.ended, segment{number: present.number, size: max(present.size+present.spare, filled)})
+	r.ended = append(r.ended, segment{number: present.number, size: max(present.size+present.spare, written)})
 	r.next, r.prepared, r.inUse = nil, nil, next.size+next.spare
 	return next, nil
 }

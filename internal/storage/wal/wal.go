@@ -102,6 +102,7 @@ type Log struct {
 	spare   []byte   // the buffer of an earlier frame
 	written uint64
 
+	saved   int64    // by references, in the present segment
 	cut     Position // the latest that [Log.Cut] gave
 	cutting bool
 }
@@ -147,7 +148,7 @@ func (l *Log) append(ref *Reference, size int, fill func(record []byte)) (_ Posi
 		if !l.alwaysReplays(ref.To) {
 			return Position{}, false
 		}
-		l.written += uint64(ref.Saves)
+		l.written, l.saved = l.written+uint64(ref.Saves), l.saved+int64(ref.Saves)
 	}
 	l.frame = binary.AppendUvarint(l.frame, uint64(size))
 	at := len(l.frame)
@@ -196,9 +197,9 @@ func (l *Log) writeFrame() {
 	l.frame, l.spare = append(l.spare[:0], make([]byte, headerSize)...), nil
 	frame = append(frame, make([]byte, padding(len(frame)))...)
 	l.start = at.Add(len(frame))
-	next, err := l.ring.successor(seg, l.start.Offset)
+	next, err := l.ring.successor(seg, l.start.Offset, l.saved)
 	if next != nil {
-		l.segment, l.start = next, Position{Segment: next.number}
+		l.segment, l.start, l.saved = next, Position{Segment: next.number}, 0
 	}
 	l.writing = true
 	end, began := l.start, time.Now()
