@@ -2,10 +2,13 @@ package journal
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"sort"
+	"strings"
 
 	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/base/ident"
@@ -49,6 +52,11 @@ func WhyNoRedo(r *pb.Record) string {
 	return ""
 }
 
+// Unlinked is [api.FoundTurn.Unlinked]. Every refusal of a client's message says from cluster version 14 on whether it had a condition.
+func Unlinked(r *pb.Record) bool {
+	return r.Id != "" && r.IfState == nil && r.Retries == "" && r.RedoOf == 0 && !strings.HasPrefix(r.Id, api.RetryPrefix)
+}
+
 // RedoID is the id of a turn's redo. It depends on the message's source and not on the position, so
 // it is the same if a restore loses the refusal and the message is refused again.
 func RedoID(r *pb.Record) string {
@@ -88,6 +96,32 @@ func PastTurn(a *Actor, position ident.Position) (*pb.Record, error) {
 		return turn, nil
 	}
 	return nil, nil
+}
+
+// Overtaken reports whether an actor may have had a turn between a refusal and its redo, which were perhaps another actor's.
+// saved is its last committed position.
+func Overtaken(a *Actor, saved ident.Position, late *pb.Redone, nowMs int64) (bool, error) {
+	var failed error
+	before := sort.Search(int(saved), func(i int) bool { // those that have expired come first
+		turn, err := PastTurn(a, ident.Position(i+1))
+		failed = cmp.Or(failed, err)
+		return turn != nil && turn.TimeMs >= late.RedoneMs
+	})
+	for position := ident.Position(before); position > 0 && failed == nil; position-- {
+		turn, err := PastTurn(a, position)
+		switch {
+		case err != nil:
+			return false, err
+		case turn == nil:
+			_, least := a.s.retentions()
+			return nowMs-late.RefusedMs >= least.Milliseconds(), nil
+		case turn.TimeMs < late.RefusedMs:
+			return false, nil
+		case turn.TimeMs > late.RefusedMs || turn.Outcome != pb.Outcome_REFUSED: // and so not that very refusal
+			return true, nil
+		}
+	}
+	return false, failed
 }
 
 // MarksEvents reports whether a redo's record may name its event, and so leave stand-ins.
