@@ -97,22 +97,35 @@ func (f FS) limit(opened vfs.File, err error) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &file{opened, f, info.Size()}, nil
+	return &file{File: opened, on: f, size: info.Size()}, nil
 }
 
 type file struct {
 	vfs.File
 	on    FS
-	ahead int64 // bytes that it has already, and that writes only replace
+	size  int64
+	wrote int64 // where the next Write begins
 }
 
 func (f *file) Write(p []byte) (int, error) {
-	d, growth := f.on, max(int64(len(p))-f.ahead, 0)
+	return f.upTo(f.wrote+int64(len(p)), func() (int, error) {
+		f.wrote += int64(len(p))
+		return f.File.Write(p)
+	})
+}
+
+func (f *file) WriteAt(p []byte, offset int64) (int, error) {
+	return f.upTo(offset+int64(len(p)), func() (int, error) { return f.File.WriteAt(p, offset) })
+}
+
+// upTo makes a write that ends at that offset, if there is room.
+func (f *file) upTo(end int64, write func() (int, error)) (int, error) {
+	d, growth := f.on, max(end-f.size, 0)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if growth > 0 && d.atMost+growth > d.size && d.count()+growth > d.size {
 		return 0, syscall.ENOSPC
 	}
-	d.atMost, f.ahead = d.atMost+growth, max(f.ahead-int64(len(p)), 0)
-	return f.File.Write(p)
+	d.atMost, f.size = d.atMost+growth, f.size+growth
+	return write()
 }

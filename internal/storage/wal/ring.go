@@ -88,7 +88,7 @@ func openRing(f Folder, o Options, after uint64) (*ring, *segment, error) {
 		r.ended, after = append(r.ended, segment{number: n, size: info.Size()}), max(after, n)
 	}
 	r.inUse = min(firstSegment, o.SegmentBytes)
-	first, err := r.prepare(after+1, r.inUse)
+	first, err := r.prepare(after+1, r.inUse, r.inUse)
 	return r, first, err
 }
 
@@ -107,7 +107,7 @@ func (r *ring) successor(present *segment, written, saved int64) (*segment, erro
 		r.prepared, r.inUse = prepared, r.inUse+size
 		go func() {
 			defer close(prepared)
-			next, err := r.prepare(number, size)
+			next, err := r.prepare(number, size, expectedUse(size, written, saved))
 			r.mu.Lock()
 			defer r.mu.Unlock()
 			r.next, r.err = next, err
@@ -121,6 +121,11 @@ func (r *ring) successor(present *segment, written, saved int64) (*segment, erro
 	r.ended = append(r.ended, segment{number: present.number, size: max(present.size+present.spare, written)})
 	r.next, r.prepared, r.inUse = nil, nil, next.size+next.spare
 	return next, nil
+}
+
+// expectedUse is how much of a segment its frames will take, if references go on saving as they have.
+func expectedUse(size, written, saved int64) int64 {
+	return size - int64(float64(size)*float64(saved)/float64(written+saved)*7/8)
 }
 
 // awaitNext returns once no segment is being prepared.
@@ -141,7 +146,7 @@ func (r *ring) renew(at uint64) {
 
 // prepare returns a segment whose name and blocks are durable. So a segment that the last
 // frame of another points to is never missing, unless it was lost.
-func (r *ring) prepare(number uint64, size int64) (*segment, error) {
+func (r *ring) prepare(number uint64, size, use int64) (*segment, error) {
 	path := r.path(number)
 	var err error
 	var spare int64
@@ -149,7 +154,7 @@ func (r *ring) prepare(number uint64, size int64) (*segment, error) {
 		spare = old.size % size // a file that large frames have bloated is used for as much as it counts
 		size, err = old.size-spare, r.FS.Rename(r.path(old.number), path)
 	} else {
-		err = r.createZeroed(path, size)
+		err = r.createZeroed(path, size, use)
 	}
 	if err != nil {
 		return nil, err
@@ -166,7 +171,9 @@ func (r *ring) prepare(number uint64, size int64) (*segment, error) {
 
 var spareZeros = sync.Pool{New: func() any { return new([zerosPiece]byte) }}
 
-func (r *ring) createZeroed(path string, size int64) error {
+// createZeroed makes a file of that size, with zeros written to the part that will be used. The rest only has its
+// blocks set aside. If a frame does come there, its fsync is slower, as for a file that grows.
+func (r *ring) createZeroed(path string, size, use int64) error {
 	file, err := r.FS.Create(path, files.Log)
 	if err != nil {
 		return err
@@ -174,10 +181,16 @@ func (r *ring) createZeroed(path string, size int64) error {
 	piece := spareZeros.Get().(*[zerosPiece]byte)
 	defer spareZeros.Put(piece)
 	zeros := piece[:min(size, zerosPiece)]
-	for written := int64(0); written < size && err == nil; {
+	if use+2*zerosPiece > size || file.Preallocate(0, size) != nil {
+		use = size
+	} else {
+		clear(zeros)
+		_, err = file.WriteAt(zeros[:sector], size-sector) // blocks alone give it no size
+	}
+	for written := int64(0); written < use && err == nil; {
 		clear(zeros) // a file may change what it is given to write
 		_, err = file.Write(zeros)
-		if written += int64(len(zeros)); err == nil && (written%zerosSynced == 0 || written >= size) {
+		if written += int64(len(zeros)); err == nil && (written%zerosSynced == 0 || written >= use) {
 			err = file.Sync()
 		}
 	}

@@ -1,0 +1,74 @@
+package wal
+
+import (
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+// References first save much, and then nothing, so that frames come where no zeros were written.
+// The power is cut before each change to a file.
+func TestNewSegmentGetsZerosOnlyForWhatItWillUse(t *testing.T) {
+	for name, preallocate := range map[string]error{"blocks are set aside": nil, "none can be": syscall.EOPNOTSUPP} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				const segment, records = 512 << 10, 1500
+				var (
+					files, random = vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 2))
+					mu            sync.Mutex
+					synced        atomic.Int64
+					tails         int
+				)
+				l, err := Open(folder(errorfs.Wrap(files, errorfs.InjectorFunc(func(op errorfs.Op) error {
+					mu.Lock()
+					defer mu.Unlock()
+					if least := int(synced.Load()); least > 0 && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+						cut := files.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random})
+						if end, err := replayed(t, cut, Position{Segment: 1}, 0); err != nil || end < least {
+							t.Errorf("a cut kept %d records of %d that were synced: %v", end, least, err)
+						}
+					}
+					switch op.Kind {
+					case errorfs.OpFileWriteAt:
+						tails++
+					case errorfs.OpFilePreallocate:
+						return preallocate
+					}
+					return nil
+				}))), Options{SegmentBytes: segment, Segments: 4}, 0)
+				must(t, err)
+				for n := range records {
+					ref := Reference{To: l.Durable()}
+					if n < records/3 {
+						ref.Saves = 2 * len(nth(n))
+					}
+					if _, ok := l.AppendReferring(ref, len(nth(n)), func(to []byte) { copy(to, nth(n)) }); !ok {
+						t.Fatalf("record %d may not refer to its own frame", n)
+					}
+					if n%25 == 24 {
+						must(t, l.SyncAll())
+						synced.Store(int64(n + 1))
+						synctest.Wait()
+					}
+				}
+				must(t, l.Close())
+				numbers, err := folder(files).segments()
+				must(t, err)
+				for _, n := range numbers {
+					if info, err := files.Stat(folder(files).path(n)); err != nil || info.Size() < segment {
+						t.Errorf("segment %d is short: %v", n, err)
+					}
+				}
+				if (tails > 0) != (preallocate == nil) || tails >= len(numbers)-1 {
+					t.Errorf("%d segments of %d have a part without zeros", tails, len(numbers))
+				}
+			})
+		})
+	}
+}
