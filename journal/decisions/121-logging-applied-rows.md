@@ -1,5 +1,7 @@
 # Should applied rows be logged?
 
+The rows are still logged, but now [as quotes of their entry](690-rows-that-quote-their-entry.md).
+
 ## The problem
 
 With [a log of our own](120-a-log-of-our-own.md), an event is in it twice: as a Raft entry, and as the rows that applying it gave. The second copy

@@ -38,13 +38,15 @@ func logEntry(t *testing.T, d *Disk, index uint64, value []byte) {
 	must(t, errors.Join(d.Sync(b), b.Close()))
 }
 
-// applyEntry commits a row that is all of an entry of shard 1.
-func applyEntry(t *testing.T, d *Disk, index uint64, value []byte) {
+// applyEntry commits a head that is all of an entry of shard 1, and such a row of each other kind.
+func applyEntry(t *testing.T, d *Disk, index uint64, value []byte, others ...byte) {
 	t.Helper()
 	b := d.DB.NewBatch()
 	b.Applies(1, index, nil, value)
-	b.Set(rowOf(KindHead, int(index)), value)
-	b.Quote(value)
+	for _, kind := range append(others, KindHead) {
+		b.Set(rowOf(kind, int(index)), value)
+		b.Quote(value)
+	}
 	must(t, errors.Join(b.Commit(), b.Close()))
 }
 
@@ -265,21 +267,21 @@ func TestEntryThatReadsDifferentlyTheSecondTimeGivesNoRows(t *testing.T) {
 	})
 }
 
-// The rows take as much room as their entries, and a segment must give back more than that.
+// The rows take twice as much room as their entries, and a segment must give back more than that.
 func TestFullDiskStartsOnALogWithQuotes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		files := vfs.NewCrashableMem()
 		d := mustOpenQuoting(t, files, WithSegments(128<<10))
 		defer d.Close()
-		before, values := d.DB.log.Written(), make([][]byte, 40)
+		before, values := d.DB.log.Written(), make([][]byte, 28)
 		for i := range values {
 			values[i] = freshNoise(16 << 10)
 			logEntry(t, d, uint64(i+1), values[i])
-			applyEntry(t, d, uint64(i+1), values[i])
+			applyEntry(t, d, uint64(i+1), values[i], KindPartition)
 			synctest.Wait()
 		}
 		must(t, d.DB.log.SyncAll())
-		if counted := d.DB.log.Written() - before; counted < 2*40*16<<10 {
+		if counted := d.DB.log.Written() - before; counted < 3*28*16<<10 {
 			t.Errorf("flushes and merges keep pace with only %d bytes", counted)
 		}
 		wantApplied(t, withOnlyFree(powerCut(files), 256<<10), values...)

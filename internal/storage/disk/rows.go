@@ -101,7 +101,7 @@ func (s *Store) NewIter(span Span) (*Iterator, error) {
 
 // Stats is what a store has cost since it was opened.
 type Stats struct {
-	Logged             uint64 // bytes written to the log
+	Logged             uint64 // bytes written to the log, with those that quotes have saved
 	Flushed, Compacted uint64 // bytes written to tables
 	Size               uint64 // bytes in tables
 	Compacting         bool
