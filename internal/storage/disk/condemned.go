@@ -31,7 +31,20 @@ type Condemned struct {
 }
 
 // ListCondemned lists the condemned stores of a data folder, oldest first. The node may be running.
+// It fails if the folder is in a format that this program does not read.
 func ListCondemned(files vfs.FS, dir string) ([]Condemned, error) {
+	names, err := files.List(dir)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := newestFormat(names); err != nil {
+		return nil, fmt.Errorf("data folder %s: %w", dir, err)
+	}
+	return listCondemned(files, dir)
+}
+
+// listCondemned is for a folder whose format has been checked.
+func listCondemned(files vfs.FS, dir string) ([]Condemned, error) {
 	aside := files.PathJoin(dir, asideName)
 	names, err := files.List(aside)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -89,7 +102,7 @@ func (c Condemned) Damaged() bool {
 
 // SetAside lists the stores that this node has set aside, oldest first.
 func (d *Disk) SetAside() ([]Condemned, error) {
-	stores, err := ListCondemned(d.env.FS, d.folder.dir)
+	stores, err := listCondemned(d.env.FS, d.folder.dir)
 	return slices.DeleteFunc(stores, func(c Condemned) bool { return c.number == 0 }), err
 }
 
@@ -144,7 +157,7 @@ type TakeBack struct {
 // it may be gone by now. Beyond that it is like any disk at a restart: untrusted until it is checked.
 func (o *Offline) PlanTakeBack() (*TakeBack, error) {
 	f := o.folder
-	stores, err := ListCondemned(f.env.FS, f.dir)
+	stores, err := listCondemned(f.env.FS, f.dir)
 	if err != nil {
 		return nil, err
 	} else if len(stores) == 0 {

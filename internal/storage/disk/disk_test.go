@@ -188,6 +188,8 @@ func TestOpenRefusesTheWrongFolder(t *testing.T) {
 			must(t, files.MkdirAll(store, 0o700))
 			_, err = tryOpen(files, "n1")
 			wantError(t, err, "run the version that wrote it")
+			_, err = ListCondemned(files, testDir) // which takes no lock
+			wantError(t, err, "run the version that wrote it")
 			must(t, files.RemoveAll(store))
 		}
 

@@ -123,14 +123,10 @@ func (f *folder) readNames() error {
 	if err != nil {
 		return err
 	}
+	if f.newest, err = newestFormat(names); err != nil {
+		return err
+	}
 	for _, name := range names {
-		version, ok := strings.CutPrefix(name, storePrefix)
-		if v, err := strconv.Atoi(version); ok && err == nil {
-			if err := checkFormat(v); err != nil {
-				return err
-			}
-			f.newest = max(f.newest, v)
-		}
 		id, ok := strings.CutPrefix(name, clusterPrefix)
 		if c, err := strconv.ParseUint(id, 16, 64); ok && err == nil {
 			f.cluster.Store(c)
@@ -138,6 +134,20 @@ func (f *folder) readNames() error {
 	}
 	f.alone.Store(slices.Contains(names, aloneName))
 	return nil
+}
+
+// newestFormat fails if a folder's names have a format that this program does not read.
+func newestFormat(names []string) (newest int, _ error) {
+	for _, name := range names {
+		version, ok := strings.CutPrefix(name, storePrefix)
+		if v, err := strconv.Atoi(version); ok && err == nil {
+			if err := checkFormat(v); err != nil {
+				return 0, err
+			}
+			newest = max(newest, v)
+		}
+	}
+	return newest, nil
 }
 
 // nameFormat comes before anything is written in the present format. Every program refuses a folder that
@@ -183,7 +193,7 @@ func (f *folder) setAside() error {
 	if err := f.makeDir(aside); err != nil {
 		return err
 	}
-	stores, err := ListCondemned(files, f.dir)
+	stores, err := listCondemned(files, f.dir)
 	if err != nil {
 		return err
 	}
