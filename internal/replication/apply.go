@@ -138,7 +138,11 @@ func (g *group) apply(e *raftpb.Entry) error {
 	// A compaction holds a block of each flush that it is behind by, and a block is as large as its
 	// row. Nothing else slows a follower for that. So the larger a write, the less debt it may add to.
 	g.store.Disk.AwaitDebt(g.store.ctx, tx.Write.Len(), g.store.Memory)
-	if err := tx.Write.Commit(); err != nil {
+	commit := func() error { return tx.Write.CommitUnlogged(eff.born != 0) }
+	if g.shard == ident.Directory {
+		commit = tx.Write.Commit
+	}
+	if err := commit(); err != nil {
 		return err
 	}
 	tx.room.release() // before anything that takes a lock

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -9,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/keelhaul/keelhaul/internal/base/codec"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/base/wake"
 	pb "github.com/keelhaul/keelhaul/internal/replication/replicationpb"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
@@ -165,6 +167,14 @@ func (w *writer) begin() (r writeBatch, err error) {
 	mustSync := false
 	for i := range r.writes {
 		wr := &r.writes[i]
+		if disk.Try == "unlogged" && wr.truncate != nil && wr.g.shard != ident.Directory {
+			truncation := w.disk.DB.NewBatch()
+			wr.stage(truncation)
+			if err := errors.Join(truncation.CommitUnlogged(false), truncation.Close()); err != nil {
+				return r, err
+			}
+			continue
+		}
 		wr.stage(batch)
 		mustSync = mustSync || wr.mustSync()
 	}

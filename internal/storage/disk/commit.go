@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"sync"
 
+	"github.com/klauspost/compress/s2"
+
 	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/storage/wal"
 )
@@ -30,6 +32,11 @@ func (s *Store) commit(b *Batch) wal.Position {
 	}
 	if f := s.flusher; f != nil && int64(size) > f.window/2 {
 		defer f.admitLarge()()
+	}
+	saves, release := b.compress()
+	defer release()
+	if size -= saves; saves > 0 {
+		s.log.Count(saves)
 	}
 	s.admit()
 	if len(b.entries) > 0 {
@@ -65,7 +72,7 @@ func (s *Store) apply(b *Batch, at wal.Position) {
 	for _, w := range b.entries {
 		offset += entryHeaderSize
 		s.entries.note(w, at.Add(offset), b)
-		offset += len(w.value)
+		offset += len(w.logged())
 	}
 	s.commits.reach(at)
 	b.commitUnlogged()
@@ -80,8 +87,11 @@ func (b *Batch) encode(record []byte) {
 		record = binary.BigEndian.AppendUint32(record, uint32(w.shard))
 		record = binary.BigEndian.AppendUint64(record, w.index)
 		record = binary.BigEndian.AppendUint64(record, w.end)
-		record = binary.BigEndian.AppendUint32(record, uint32(len(w.value)))
-		record = append(record, w.value...)
+		size := uint32(len(w.logged()))
+		if w.compressed != nil {
+			size |= compressedEntry
+		}
+		record = append(binary.BigEndian.AppendUint32(record, size), w.logged()...)
 	}
 	copy(record[len(record):cap(record)], b.rows.Bytes())
 }
@@ -105,12 +115,17 @@ func (s *Store) replay(r wal.Record, log *wal.Reader) (err error) {
 func (b *Batch) decodeEntries(record []byte) (rows []byte) {
 	rest := record[countSize:]
 	for range binary.BigEndian.Uint32(record) {
-		end := entryHeaderSize + binary.BigEndian.Uint32(rest[20:])
+		size := binary.BigEndian.Uint32(rest[20:])
+		end := entryHeaderSize + size&^compressedEntry
 		b.entries = append(b.entries, entryWrite{
 			shard: ident.Shard(binary.BigEndian.Uint32(rest)),
 			index: binary.BigEndian.Uint64(rest[4:]), end: binary.BigEndian.Uint64(rest[12:]),
 			value: rest[entryHeaderSize:end],
 		})
+		if w := &b.entries[len(b.entries)-1]; size&compressedEntry != 0 {
+			w.compressed = w.value
+			w.value, _ = s2.Decode(nil, w.compressed)
+		}
 		rest = rest[end:]
 	}
 	return rest

@@ -53,6 +53,7 @@ type entryWrite struct {
 	shard      ident.Shard
 	index, end uint64
 	value      []byte
+	compressed []byte
 }
 
 // SetEntry adds or replaces an entry of a shard's Raft log. Unlike a row's, its value is not
@@ -73,6 +74,7 @@ type loggedEntry struct {
 	index     uint64
 	at        wal.Position
 	size, crc uint32
+	logged    uint32 // its size there
 }
 
 // shardEntries is where one shard's entries are. One that is logged hides any row of its index.
@@ -153,7 +155,7 @@ func (x *entryIndex) assumeSpilled() { x.treeEnd = math.MaxUint64 }
 // the tree a range deletion for each truncation, and every later read the cost of those.
 func (x *entryIndex) note(w entryWrite, at wal.Position, b *Batch) {
 	inTree := len(w.value) > largeEntry || at.Segment == 0
-	logged := loggedEntry{index: w.index, at: at, size: uint32(len(w.value))}
+	logged := loggedEntry{index: w.index, at: at, size: uint32(len(w.value)), logged: uint32(len(w.logged()))}
 	switch {
 	case w.end != 0:
 	case inTree:
@@ -327,8 +329,11 @@ func (r *EntryReader) readLogged(l loggedEntry) ([]byte, error) {
 			return nil, err
 		}
 	}
-	value := make([]byte, l.size)
+	value := make([]byte, l.logged)
 	err := r.log.ReadAt(value, l.at)
+	if err == nil {
+		value, err = expand(value, int(l.size))
+	}
 	if err == nil && crc32.Checksum(value, castagnoli) != l.crc {
 		err = errors.New("its checksum is wrong")
 	}

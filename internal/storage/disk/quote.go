@@ -124,6 +124,7 @@ func (q *quotes) areOf(entry loggedEntry) bool {
 func (q *quotes) encode(entry loggedEntry, rows []byte) {
 	record := binary.BigEndian.AppendUint32(append(q.record[:0], quotingRecord), crc32.Checksum(rows, castagnoli))
 	record = binary.AppendUvarint(binary.AppendUvarint(record, uint64(entry.at.Offset)), uint64(entry.size))
+	record = binary.AppendUvarint(record, uint64(entry.logged))
 	end := 0
 	for _, p := range q.pieces {
 		record = delta.AppendStep(record, rows[end:p.inRows], len(q.header)+p.inData, p.size)
@@ -138,11 +139,13 @@ func unquote(r wal.Record, log *wal.Reader) ([]byte, error) {
 	checksum, rest := binary.BigEndian.Uint32(r.Data[1:]), r.Data[5:]
 	offset, n := binary.Uvarint(rest)
 	size, m := binary.Uvarint(rest[n:])
-	entry := make([]byte, size)
+	logged, k := binary.Uvarint(rest[n+m:])
+	entry := make([]byte, logged)
 	if err := log.ReadAt(entry, wal.Position{Segment: r.At.Segment, Offset: int64(offset)}); err != nil {
 		return nil, err
 	}
-	rows, err := delta.Apply(entry, rest[n+m:], math.MaxInt32)
+	entry, _ = expand(entry, int(size))
+	rows, err := delta.Apply(entry, rest[n+m+k:], math.MaxInt32)
 	if err != nil || crc32.Checksum(rows, castagnoli) != checksum {
 		return nil, fmt.Errorf("%w: the rows at byte %d of segment %d do not fit the entry that they quote",
 			wal.ErrDamaged, r.At.Offset, r.At.Segment)

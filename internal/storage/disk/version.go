@@ -39,5 +39,5 @@ func (d *Disk) beginQuoting() {
 			return
 		}
 	}
-	d.DB.entries.quotable.Store(d.Err() == nil)
+	d.DB.entries.quotable.Store(d.Err() == nil && Try != "plain" && Try != "unlogged")
 }

@@ -21,6 +21,13 @@ func (l *Log) AppendReferring(ref Reference, size int, fill func(record []byte))
 	return l.append(&ref, size, fill)
 }
 
+// Count notes bytes that were left out, as a reference does.
+func (l *Log) Count(saves int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.written, l.saved = l.written+uint64(saves), l.saved+int64(saves)
+}
+
 // alwaysReplays reports whether every replay that reads the next record reads that position too. It needs the lock.
 func (l *Log) alwaysReplays(p Position) bool {
 	return p.Segment == l.start.Segment && !p.Before(l.cut) && !l.cutting
