@@ -72,6 +72,13 @@ type Archiving struct {
 	StartedMs int64  `json:"started_ms,omitempty"`
 	// Followed says that the cluster has agreed to have a standby, and so looks out for a seal.
 	Followed bool `json:"followed,omitempty"`
+	// MayBeFollowed is a history that a recovery has founded from a table which may have missed that agreement.
+	// It is zero again once the cluster has made a record of its own.
+	MayBeFollowed ident.History `json:"may_be_followed,omitempty,string"`
+	// Uncompared is a history whose machines have all rebooted, and whose logs have yet to be compared with the archive.
+	// Compared is only in the recorder's report that this is over.
+	Uncompared ident.History `json:"-"`
+	Compared   bool          `json:"-"`
 	// Successor is the standby that has sealed the archive. The cluster then hosts nothing.
 	Successor string `json:"successor,omitempty"`
 	// Diverged is a history whose disks lack what the archive has. The cluster hosts nothing while that is its own.
@@ -89,6 +96,9 @@ type StopArchive struct {
 
 // On reports whether the cluster is being archived.
 func (a Archiving) On() bool { return a.Place != "" }
+
+// NeedsLease reports whether a standby might be promoted in the cluster's place.
+func (a Archiving) NeedsLease() bool { return a.Followed || a.MayBeFollowed != 0 }
 
 // MayBecome fails if a running archive would be left for another place.
 func (a Archiving) MayBecome(place string) error {
@@ -111,7 +121,9 @@ type ArchiveReport struct {
 	LinkTrouble string `json:"link_trouble,omitempty"`
 	// OldCopy says that the cluster has stopped, since the archive has turns that its disks lack.
 	OldCopy bool `json:"old_copy,omitempty"`
-	// Lease is set if the cluster has a standby.
+	// AwaitsComparison says that the node hosts nothing until its cluster has compared its logs with the archive.
+	AwaitsComparison bool `json:"awaits_comparison,omitempty"`
+	// Lease is set if the cluster has a standby, or may have.
 	Lease *ArchiveLease `json:"lease,omitempty"`
 }
 

@@ -104,7 +104,7 @@ func (c *Cluster) mark(ctx context.Context, epoch uint64, progress *meter) (late
 	var mu sync.Mutex
 	err = c.everyShard(ctx, func(ctx context.Context, url string, at ident.Slice) (ident.Slice, error) {
 		var marked api.Marked
-		if err := c.post(ctx, fmt.Sprintf("%s/v1/backup/mark?lineage=true&origin=%d", url, api.OriginVersion), api.Mark{Slice: at, Epoch: epoch}, &marked); err != nil {
+		if err := c.post(ctx, fmt.Sprintf("%s/v1/backup/mark?lineage=true&origin=%d", url, api.UnconfirmedSettingsVersion), api.Mark{Slice: at, Epoch: epoch}, &marked); err != nil {
 			return 0, err
 		}
 		progress.add(int(marked.End-at), 0)
@@ -182,7 +182,7 @@ func (m *Manifest) writeShard(ctx context.Context, store Store, s *Shard, progre
 func (k *copier) fetch(ctx context.Context, request api.CutPage, holder, slowPages int) (page api.Rows, slow bool, err error) {
 	urls := k.of(request.Cut)
 	if len(urls) == 0 {
-		return nil, false, errors.New("every node that took the cut is out of reach, or has restarted; take the backup again")
+		return nil, false, errors.New("every node that took the cut is out of reach, has restarted, or has given it up since its disk is nearly full; take the backup again")
 	}
 	url := urls[holder%len(urls)]
 	if slow, err := k.cluster.postRows(ctx, slowPages/len(urls), url+"/v1/backup/rows", request, &page); err != nil {

@@ -30,7 +30,7 @@ func archiveFindings(reports map[string]*api.Report) (found []api.Finding) {
 		if r.Lease != nil && (all.Lease == nil || r.Lease.LeftMs > all.Lease.LeftMs) {
 			all.Lease = r.Lease
 		}
-		all.OldCopy = all.OldCopy || r.OldCopy
+		all.OldCopy, all.AwaitsComparison = all.OldCopy || r.OldCopy, all.AwaitsComparison && r.AwaitsComparison
 		all.Trouble, all.OldestAgeMs = cmp.Or(all.Trouble, r.Trouble), max(all.OldestAgeMs, r.OldestAgeMs)
 	}
 	if all == nil {
@@ -48,6 +48,13 @@ func archiveFindings(reports map[string]*api.Report) (found []api.Finding) {
 				"`keelhaul recover --old-folders --drop-archived-turns`. If this is a copy for a test, unplug the "+
 				"services, and run `keelhaul archive stop --revive`.")
 		return found
+	}
+	if all.AwaitsComparison {
+		add("archive_unread", api.Critical,
+			"All machines have rebooted, so the cluster hosts nothing until it has read "+all.Place+", which shows "+
+				"whether its disks are an old copy.",
+			"Mend the way to the archive. To go on without it, see that no data folder was put back from a copy, and "+
+				"run `keelhaul archive stop`.")
 	}
 	if all.Lease != nil && all.Lease.RunsDown {
 		found = append(found, leaseFinding(*all))
@@ -85,11 +92,14 @@ func archiveFindings(reports map[string]*api.Report) (found []api.Finding) {
 
 func leaseFinding(r api.ArchiveReport) api.Finding {
 	f := api.Finding{Check: "archive_lease", Severity: api.Critical}
-	f.Problem = "The cluster has a standby, and so hosts nothing until it has written to " + r.Place + "."
+	has := "The cluster has a standby"
+	if !r.Followed {
+		has = "The cluster may have a standby that the survivors of its recovery never heard of"
+	}
+	f.Problem = has + ", and so hosts nothing until it has written to " + r.Place + "."
 	if left := time.Duration(r.Lease.LeftMs) * time.Millisecond; left > 0 {
 		f.Severity = api.Warning
-		f.Problem = fmt.Sprintf("The cluster has a standby, and so stops in %v unless it can write to %s.",
-			left.Round(time.Second), r.Place)
+		f.Problem = fmt.Sprintf("%s, and so stops in %v unless it can write to %s.", has, left.Round(time.Second), r.Place)
 	}
 	if why := cmp.Or(r.Lease.Trouble, r.Trouble); why != "" {
 		f.Advice = "The reason: " + why + ". "

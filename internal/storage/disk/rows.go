@@ -36,6 +36,8 @@ type Reader interface {
 // Store is a [Reader] of the latest rows, and the way to write them. It also holds the
 // entries of Raft's logs, which are no rows: see entries.go.
 type Store struct {
+	Holders Holders
+
 	recent   *memtable.Table
 	tree     *tree
 	flusher  *flusher // nil if all writes stay in memory
@@ -99,7 +101,7 @@ func (s *Store) NewIter(span Span) (*Iterator, error) {
 
 // Stats is what a store has cost since it was opened.
 type Stats struct {
-	Logged             uint64 // bytes written to the log
+	Logged             uint64 // bytes written to the log, with those that quotes have saved
 	Flushed, Compacted uint64 // bytes written to tables
 	Size               uint64 // bytes in tables
 	Compacting         bool

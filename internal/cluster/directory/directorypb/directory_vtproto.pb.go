@@ -527,6 +527,28 @@ func (m *Archiving) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Compared {
+		i--
+		if m.Compared {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.Uncompared != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Uncompared))
+		i--
+		dAtA[i] = 0x59
+	}
+	if m.MayBeFollowed != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MayBeFollowed))
+		i--
+		dAtA[i] = 0x51
+	}
 	if m.Diverged != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Diverged))
@@ -3238,6 +3260,15 @@ func (m *Archiving) SizeVT() (n int) {
 	if m.Diverged != 0 {
 		n += 9
 	}
+	if m.MayBeFollowed != 0 {
+		n += 9
+	}
+	if m.Uncompared != 0 {
+		n += 9
+	}
+	if m.Compared {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5767,6 +5798,46 @@ func (m *Archiving) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Diverged = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 10:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayBeFollowed", wireType)
+			}
+			m.MayBeFollowed = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MayBeFollowed = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 11:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Uncompared", wireType)
+			}
+			m.Uncompared = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Uncompared = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Compared", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Compared = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
