@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
 # usage: bench/log-trials.sh 'DESIGN...' [FLAG...]     See journal 690. FLAGs go to keelhaul bench.
 #
-# Loads three nodes under each design, kills all, and times their start. The bytes are those that each node gave
-# the device after the warm-up, for each event.
+# Loads three nodes under each design, kills all, and times their start. The bytes are those that the machine's
+# devices took after the warm-up, for each event and replica.
 read -ra cores <<<"${CORES:-0-7 8-15 16-23 24-31}"
 bin=${BIN:-bin} warm=${WARM:-12} measured=${MEASURED:-10}
 [ -x "$bin/keelhaul" ] && mkdir -p "${DATA:=data}" || exit
@@ -10,13 +10,13 @@ export KEELHAUL_URL=http://127.69.0.1:7700,http://127.69.0.2:7700,http://127.69.
 start() {
   nodes=()
   for n in 0 1 2; do
-    KEELHAUL_TRY=$design taskset -c "${cores[n]}" "$bin/parcelwise" serve --insecure --name n$n --machine m$n --zone z$n --data "$dir/$n" --pprof 127.69.0.$((n + 1)):7800 \
+    KEELHAUL_TRY=$design taskset -c "${cores[n]}" "$bin/parcelwise" serve --insecure --name n$n --machine m$n --zone z$n --data "$dir/$n" \
       --http 127.69.0.$((n + 1)):7700 --listen 127.69.0.$((n + 1)):7400 --join 127.69.0.1:7400,127.69.0.2:7400 --memory "${MEMORY:-4GiB}" >>"$dir/$n.log" 2>&1 &
     nodes+=($!)
   done
 }
 stop() { kill -9 "${nodes[@]}"; wait "${nodes[@]}"; } 2>/dev/null
-written() { for pid in "${nodes[@]}"; do cat "/proc/$pid/io"; done | awk '$1 == "write_bytes:" { n += $2 } END { printf "%.0f", n }'; }
+written() { awk '$3 ~ /^(vd.|sd.|nvme.n.)$/ { n += $10 } END { printf "%.0f", n * 512 }' /proc/diskstats; }
 for design in $1; do
   dir=$(mktemp -dp "$DATA")
   start
