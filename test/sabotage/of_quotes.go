@@ -31,6 +31,13 @@ var _ = guard([]safeguard{
 		unseen: "it starts no disk that is full to the last byte",
 	},
 	{
+		name: "quotes: a segment with fewer zeros has its size",
+		file: "internal/storage/wal",
+		find: "_, err = file.WriteAt(zeros[:sector], size-sector)", put: "if !BROKEN { _, err = file.WriteAt(zeros[:sector], size-sector) }",
+		test:   "TestNewSegmentGetsZerosOnlyForWhatItWillUse",
+		unseen: "the runs whose log comes round have segments too small to get fewer",
+	},
+	{
 		name: "quotes: only of the bytes that were logged",
 		file: "internal/storage/disk",
 		find: "if !ok || !q.areOf(entry) {", put: "if !ok || !BROKEN && !q.areOf(entry) {",
