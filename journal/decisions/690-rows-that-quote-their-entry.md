@@ -41,7 +41,7 @@ Quotes. They save a third of all bytes, which is four fifths of what unlogged ro
 Compression saves 200 bytes more, and would meet the aim of 1.0 kB, which quotes miss by 4%. But it took more CPU than quotes alone in each round, by 0.3 to 7 µs, and on many machines the processors are the limit.
 By itself S2 takes 0.7 µs an event on each replica, in the one goroutine that every commit passes. Zstandard gave 308 bytes for S2's 350, at seven times the cost. If devices become the limit again, this is the next step, and it needs a new folder format.
 
-An entry could also be written shorter. It has the id twice, the schema's reference of 16 bytes in each state, and a receipt whose digests [403](403-small-receipts-designed.md) would halve. Each of those changes what replicas and archives read, for tens of bytes, so we did none.
+An entry could also be written shorter. It has the id twice, the schema's reference in each state, and a receipt whose digests [403](403-small-receipts-designed.md) would halve. Each of those changes what replicas and archives read, for tens of bytes, so we did none.
 
 ## How it works, and what we had wrong
 
