@@ -53,7 +53,7 @@ Quotes therefore stay within a segment, and do not cross a checkpoint's cut. Abo
 
 **Much else had taken the log's bytes for a measure of the writes.** The first version simply wrote fewer. Flushes and merges would then have run at half their pace, and the account of room expected half of what comes.
 Worse, a start on a full disk relies on each segment giving back more room than its flush takes, which held only because rows were in it twice. So the log counts what a quote saves as if it were written, and a segment ends where it would have been full.
-Its length, the time of a start and the room that it takes are all as before.
+Its length, the time of a start and the room that it takes are then as before, but for [a file that its last frame would have made longer](../bugs/cluster/bug-quoted-segments-eat-the-ballast.md), which we had missed.
 
 **Then a new segment's zeros were more than its frames.** They are written once for each file, but that is as much as the log itself while a ring is young, as on a node that returns.
 Now only the part that will be used gets them, which was 67% of a file, and the rest only has its blocks set aside. The runs above began to count later, and do not show that gain.

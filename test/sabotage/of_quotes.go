@@ -38,6 +38,13 @@ var _ = guard([]safeguard{
 		unseen: "the runs whose log comes round have segments too small to get fewer",
 	},
 	{
+		name: "quotes: an ended segment is as long as without",
+		file: "internal/storage/wal",
+		find: "err = seg.lengthen(", put: "if BROKEN { saved = 0 }\nerr = seg.lengthen(",
+		test:   "TestEndedSegmentIsAsLongAsWithoutReferences",
+		unseen: "it starts no disk that is full to the last byte",
+	},
+	{
 		name: "quotes: only of the bytes that were logged",
 		file: "internal/storage/disk",
 		find: "if !ok || !q.areOf(entry) {", put: "if !ok || !BROKEN && !q.areOf(entry) {",

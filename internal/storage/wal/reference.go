@@ -7,7 +7,7 @@ package wal
 // refers to, whole and genuine, and no segment is kept or needed for the sake of another.
 //
 // What a reference saves is the device's bandwidth, and not its room: a segment ends where it would have been full
-// without any. So its size still bounds the work of its replay, and the room that its records take elsewhere.
+// without any, and its file is as long. So its size still bounds the work of its replay, and the room that its records take elsewhere.
 
 // Reference describes what a record takes from an earlier one.
 type Reference struct {

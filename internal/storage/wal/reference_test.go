@@ -72,3 +72,30 @@ func TestNewSegmentGetsZerosOnlyForWhatItWillUse(t *testing.T) {
 		})
 	}
 }
+
+// A start on a full disk flushes all that a segment stands for, and gets back only its file.
+func TestEndedSegmentIsAsLongAsWithoutReferences(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		files := vfs.NewCrashableMem()
+		l := open(t, files)
+		stands := map[uint64]int64{}
+		for n := range 40 {
+			ref := Reference{To: l.Durable(), Saves: n * 3001}
+			at, _ := l.AppendReferring(ref, len(nth(n)), func(to []byte) { copy(to, nth(n)) })
+			stands[at.Segment] += int64(len(nth(n)) + ref.Saves)
+			must(t, l.SyncAll())
+			synctest.Wait()
+		}
+		cut := files.CrashClone(vfs.CrashCloneCfg{})
+		for number := uint64(1); number < l.Durable().Segment; number++ {
+			info, err := cut.Stat(folder(cut).path(number))
+			if must(t, err); info.Size() < stands[number] {
+				t.Errorf("segment %d stands for %d bytes, and has %d", number, stands[number], info.Size())
+			}
+		}
+		if end, err := replayed(t, cut, Position{Segment: 1}, 0); err != nil || end != 40 || len(stands) < 10 {
+			t.Errorf("%d segments have %d records: %v", len(stands), end, err)
+		}
+		must(t, l.Close())
+	})
+}

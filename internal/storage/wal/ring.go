@@ -55,6 +55,19 @@ func (s *segment) write(frame []byte) error {
 	return s.file.SyncData()
 }
 
+// lengthen makes the file of a segment that ends as long as it would be without references. It does not fsync.
+func (s *segment) lengthen(written, saved int64) error {
+	piece := spareZeros.Get().(*[zerosPiece]byte)
+	defer spareZeros.Put(piece)
+	for at, end := max(s.size+s.spare, written), written+saved; at < end; at += zerosPiece {
+		clear(piece[:]) // a file may change what it is given to write
+		if _, err := s.file.WriteAt(piece[:min(end-at, zerosPiece)], at); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // ring owns the log's files, and gets each segment ready while the one before it is in use.
 // A commit never waits for that: until the next segment is ready, the present one grows.
 type ring struct {
@@ -118,7 +131,7 @@ func (r *ring) successor(present *segment, written, saved int64) (*segment, erro
 	if next == nil || !hurry && filled < present.size-present.size/16 {
 		return nil, r.err
 	}
-	r.ended = append(r.ended, segment{number: present.number, size: max(present.size+present.spare, written)})
+	r.ended = append(r.ended, segment{number: present.number, size: max(present.size+present.spare, filled)})
 	r.next, r.prepared, r.inUse = nil, nil, next.size+next.spare
 	return next, nil
 }

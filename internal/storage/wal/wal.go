@@ -193,11 +193,11 @@ func (l *Log) sync(p Position) error {
 // writeFrame writes and fsyncs the records that have gathered. It releases the lock meanwhile,
 // so it first settles where the next frame will lie.
 func (l *Log) writeFrame() {
-	frame, at, seg := l.frame, l.start, l.segment
+	frame, at, seg, saved := l.frame, l.start, l.segment, l.saved
 	l.frame, l.spare = append(l.spare[:0], make([]byte, headerSize)...), nil
 	frame = append(frame, make([]byte, padding(len(frame)))...)
 	l.start = at.Add(len(frame))
-	next, err := l.ring.successor(seg, l.start.Offset, l.saved)
+	next, err := l.ring.successor(seg, l.start.Offset, saved)
 	if next != nil {
 		l.segment, l.start, l.saved = next, Position{Segment: next.number}, 0
 	}
@@ -205,6 +205,9 @@ func (l *Log) writeFrame() {
 	end, began := l.start, time.Now()
 	l.mu.Unlock()
 
+	if next != nil {
+		err = seg.lengthen(at.Offset+int64(len(frame)), saved)
+	}
 	if err == nil {
 		l.signer.sign(frame, at, next != nil, seg.size)
 		err = seg.write(frame)
