@@ -34,10 +34,10 @@ func TestNewSegmentGetsZerosOnlyForWhatItWillUse(t *testing.T) {
 							t.Errorf("a cut kept %d records of %d that were synced: %v", end, least, err)
 						}
 					}
-					switch op.Kind {
-					case errorfs.OpFileWriteAt:
+					switch {
+					case op.Kind == errorfs.OpFileWriteAt && op.Offset == segment-sector: // the others lengthen one that ends
 						tails++
-					case errorfs.OpFilePreallocate:
+					case op.Kind == errorfs.OpFilePreallocate:
 						return preallocate
 					}
 					return nil
