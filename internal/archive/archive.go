@@ -12,6 +12,7 @@
 //	standbys/    by which a standby asks the cluster to agree to it
 //	standby      the same, for a cluster below [LeaseVersion]
 //	stopped/     by which a standby learns that the cluster which it has sealed off works no more
+//	left/        by which a recovered cluster learns of an `archive stop` that its survivors had missed
 //
 // Only records count. Each is created under the next number, which one writer wins, and only after all that it
 // names is stored. So a writer may die, or be replaced without knowing it, at any moment, and leave only litter.

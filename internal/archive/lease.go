@@ -3,7 +3,11 @@ package archive
 import (
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 	"time"
+
+	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
 
 // A cluster that has agreed to a standby works only for a [Lease] after it began to write a record. No record follows a
@@ -33,4 +37,22 @@ func (a *Archive) Stopped(ctx context.Context, successor string) (bool, error) {
 		return false, nil
 	}
 	return err == nil, err
+}
+
+const leftDir = "left/"
+
+// The start is named by its time, since a change of the schedule gives it another mark.
+func leftNote(startedMs int64, by ident.History) string { return fmt.Sprintf("%d-%v", startedMs, by) }
+
+// NoteLeft says that a history ends the archiving which was started at that time. It may go on to have a standby
+// elsewhere, whose seal would not come here.
+func (a *Archive) NoteLeft(ctx context.Context, startedMs int64, by ident.History) error {
+	_, err := a.put(ctx, leftDir+leftNote(startedMs, by), []byte("The cluster has left this archive.\n"))
+	return err
+}
+
+// WasLeft reports whether one of those histories has made such a note.
+func (a *Archive) WasLeft(ctx context.Context, startedMs int64, by []ident.History) (bool, error) {
+	notes, err := a.list(ctx, leftDir)
+	return slices.ContainsFunc(by, func(h ident.History) bool { return slices.Contains(notes, leftNote(startedMs, h)) }), err
 }

@@ -171,3 +171,46 @@ func TestARecoveredPrimaryNeedsALeaseUntilItHasWritten(t *testing.T) {
 		})
 	}
 }
+
+// The survivor of a recovery has missed `archive stop`, and so would miss any standby in another place.
+func TestARecoveredPrimaryGetsNoLeaseWhereItHadLeft(t *testing.T) {
+	for _, before := range []string{"nothing", "a new schedule", "a standby"} {
+		t.Run("after "+before, func(t *testing.T) {
+			tell(t, nil, func(s *story) {
+				s.start()
+				s.cut()
+				if before == "a standby" {
+					s.standby(1, 0, nil).Nodes[0].PowerOff()
+				}
+				s.recoverWithout(func() {
+					if before == "a new schedule" {
+						s.start(`"cut_every_ms": 2000`)
+					}
+					s.want(http.StatusOK, "", http.MethodPost, "/v1/archive/stop", "", noStandby)
+				})
+				time.Sleep(archive.LeaseOutlasted)
+				s.wantClosed("")
+				s.wantFinding("archive_lease", "may have a standby elsewhere")
+
+				s.want(http.StatusOK, "", http.MethodPost, "/v1/archive/stop", "", noStandby)
+				s.wantReady()
+				s.charge(time.Second)
+			})
+		})
+	}
+}
+
+// The note is of an earlier start in the same place.
+func TestAStopThatTheSurvivorKnowsOfStopsNoRecovery(t *testing.T) {
+	tell(t, nil, func(s *story) {
+		s.start()
+		s.cut()
+		s.want(http.StatusOK, "", http.MethodPost, "/v1/archive/stop", "", "{}")
+		time.Sleep(time.Second)
+		s.start()
+		s.cut()
+		s.recoverWithout(func() {})
+		s.cut()
+		s.wantReady()
+	})
+}

@@ -29,7 +29,7 @@ func (s *story) wantRefusal(words, body string) (advised string) {
 	}
 	if found := regexp.MustCompile(`--at (\S+Z)`).FindStringSubmatch(answer); found != nil {
 		at := must.Get(time.Parse(time.RFC3339, found[1]))
-		return fmt.Sprintf(`{"primary_is_down": true, "at_ms": %d, "ignore_later_erasures": true}`, at.UnixMilli())
+		return fmt.Sprintf(`{"primary_is_down": true, "at_ms": %d}`, at.UnixMilli())
 	}
 	return ""
 }
@@ -46,6 +46,7 @@ func TestNoCutIsSealedThatAShardCannotReach(t *testing.T) {
 	for name, c := range map[string]struct {
 		delay  time.Duration
 		behind bool // the standby has read nothing after early
+		blind  bool // the damage is after the advised cut, and so may hide an erasure
 		harm   func(s *story, early, between *archive.Record)
 		order  func(early, late *archive.Record) string
 	}{
@@ -58,12 +59,12 @@ func TestNoCutIsSealedThatAShardCannotReach(t *testing.T) {
 			order: func(early, _ *archive.Record) string { return at(early) },
 		},
 		"a cut beyond known damage": {
-			behind: true,
-			harm:   func(s *story, _, between *archive.Record) { s.spoil(between) },
-			order:  func(_, late *archive.Record) string { return at(late) },
+			behind: true, blind: true,
+			harm:  func(s *story, _, between *archive.Record) { s.spoil(between) },
+			order: func(_, late *archive.Record) string { return at(late) },
 		},
 		"a cut beyond damage that the delay hides": {
-			delay: 20 * time.Second,
+			delay: 20 * time.Second, blind: true,
 			harm:  func(s *story, _, between *archive.Record) { s.spoil(between) },
 			order: func(_, _ *archive.Record) string { return isDown },
 		},
@@ -92,6 +93,10 @@ func TestNoCutIsSealedThatAShardCannotReach(t *testing.T) {
 				next := w.wantRefusal("cannot reach the cut", c.order(early, late))
 				if next == "" { // its rows are whole, and later
 					next, fees = isDown, s.sent
+				}
+				if c.blind {
+					w.wantRefusal("actors may have been erased after that cut: the archive is damaged", next)
+					next = strings.TrimSuffix(next, "}") + `, "ignore_later_erasures": true}`
 				}
 				w.promote(next)
 				w.wantFees(fees)

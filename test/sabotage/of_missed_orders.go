@@ -8,6 +8,12 @@ var _ = guard([]safeguard{
 		test: "TestARecoveredPrimaryNeedsALeaseUntilItHasWritten", unseen: noStandby,
 	},
 	{
+		name: "forgotten: an archive that was left gives no lease",
+		file: "internal/archive/shipping/newest.go", pkg: "test/archive",
+		find: "} else if left {", put: "} else if !BROKEN && left {",
+		test: "TestARecoveredPrimaryGetsNoLeaseWhereItHadLeft", unseen: noStandby,
+	},
+	{
 		name: "forgotten: a standby's request ends with its archive",
 		file: "internal/archive/archive.go", pkg: "test/archive",
 		find: "if clusterVersion < LeaseVersion {", put: "if BROKEN || clusterVersion < LeaseVersion {",

@@ -236,7 +236,7 @@ func (a *Agent) prepare(ctx context.Context, settings api.Archiving, t *placemen
 	return last, there.Mark(ctx, settings.Mark)
 }
 
-// Stop ends the archiving, and leaves the archive as it is. It returns the setting that there was.
+// Stop ends the archiving, and deletes nothing. It returns the setting that there was.
 func (a *Agent) Stop(ctx context.Context, asked api.StopArchive) (api.Archiving, error) {
 	t := a.cfg.Table()
 	if t.ClusterVersion < journal.ArchiveVersion {
@@ -245,7 +245,21 @@ func (a *Agent) Stop(ctx context.Context, asked api.StopArchive) (api.Archiving,
 	if err := a.sentry.mayStop(t, asked); err != nil {
 		return api.Archiving{}, err
 	}
+	if t.Archive.On() && a.sentry.refusal(t) == nil { // the place of a cluster that has stopped is another's
+		a.noteLeft(ctx, t)
+	}
 	return t.Archive, a.cfg.Configure(ctx, api.Archiving{})
+}
+
+// noteLeft is for a recovery from nodes that miss the stop: see [errLeft]. It cannot be insisted on,
+// since the stop is also the way out when the place is gone.
+func (a *Agent) noteLeft(ctx context.Context, t *placement.Table) {
+	ctx, cancel := context.WithTimeout(ctx, mostPatience)
+	defer cancel()
+	if err := a.place.at(t.Archive).NoteLeft(ctx, t.Archive.StartedMs, t.History); err != nil {
+		a.cfg.Env.Log.Warn("the archive's place cannot be told that it is left; have every node up before you found a "+
+			"standby in another", "why", err)
+	}
 }
 
 func (a *Agent) call(ctx context.Context, to ident.Node, ask request) (got answer, err error) {

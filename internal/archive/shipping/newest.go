@@ -14,6 +14,11 @@ import (
 var errGone = errors.New("the place lacks this cluster's archive, so nothing shows whether a standby has been " +
 	"promoted; bring the place back, or if none has been, see `keelhaul archive stop --help`")
 
+// errLeft is for a cluster that has been recovered from a table older than an `archive stop`. A record in the place that
+// it has left would give it a lease which no standby in a later place can end.
+var errLeft = errors.New("this cluster had stopped its archive here, which the survivors of its recovery missed, so it may " +
+	"have a standby elsewhere; see that it has none, and run `keelhaul archive stop --no-standby`")
+
 // laterHistory shows a cluster that has just started to be an old copy. One that runs may be a copy's original.
 type laterHistory struct{ error }
 
@@ -29,6 +34,14 @@ func (p *place) newest(ctx context.Context, t *placement.Table) (*archive.Archiv
 	last, err := lastOf(ctx, a, t)
 	if errors.Is(err, archive.ErrNoMark) && t.Archive.NeedsLease() {
 		return nil, nil, errGone
+	}
+	// Only an ancestor's note counts, so that no copy's stop, nor one that failed, ends a cluster that runs.
+	if ancestors := t.Descent.Ancestors; err == nil && t.Archive.NeedsLease() && len(ancestors) > 0 {
+		if left, err := a.WasLeft(ctx, t.Archive.StartedMs, ancestors); err != nil {
+			return nil, nil, err
+		} else if left {
+			return nil, nil, errLeft
+		}
 	}
 	return a, last, err
 }
