@@ -34,6 +34,9 @@ const (
 	// If a piece's sync takes over slowSync, more are fetched meanwhile and share the next. With one piece for each sync, a slow
 	// disk would fall ever further behind, though it has the bandwidth. Nobody would notice until another replica failed.
 	slowSync, maxPiecesPerSync = 100 * time.Millisecond, 8
+	// flushPatience is how long a fetch gives way to flushes that lag. Other shards' writes can keep those lagging for good,
+	// so it must then have its share: within a [learnerRound], and before its leader stops keeping the log.
+	flushPatience = 4 * beat
 )
 
 // window is how many bytes this replica's leader may send beyond those that are synced.
@@ -236,7 +239,8 @@ func (g *group) awaitTurn(ctx context.Context) (done func()) {
 		case <-ticket.called:
 			s.throttle.wait(ctx, 0)
 			// A full store would stop the node's one writer, and with it the shards that clients are waiting for.
-			for s.Disk.DB.FlushesLag() && g.atLeisure.Load() && wake.After(ctx, tickEvery/5) {
+			until := s.now() + flushPatience
+			for s.Disk.DB.FlushesLag() && s.now() < until && g.atLeisure.Load() && wake.After(ctx, tickEvery/5) {
 			}
 			s.Queue.Yield()
 			return func() { s.catchingUp.leave(ticket) }

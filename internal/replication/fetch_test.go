@@ -76,6 +76,27 @@ func TestCatchUpMakesNoWriteWaitForTheStore(t *testing.T) {
 	}
 }
 
+// The flushes of a slow disk may lag for as long as other shards are written. A drain onto it would never end.
+func TestCatchUpOutwaitsFlushesThatKeepLagging(t *testing.T) {
+	inWorld(t, three, func(t *testing.T, w *world) {
+		l, slow := w.Prefer(w.Nodes[0], rig.Shard), w.Nodes[2]
+		slow.DelayFlushes(time.Minute)
+		defer slow.DelayFlushes(0)
+		for !slow.Disk.DB.FlushesLag() {
+			w.fill(l, 1, 64<<10)
+			time.Sleep(10 * time.Millisecond)
+		}
+		w.Isolate(slow)
+		time.Sleep(3 * time.Second)
+		w.fill(l, 100, 10)
+		w.Net.Heal()
+		time.Sleep(10 * time.Second)
+		if lacks := statusOf(w.Nodes[0], rig.Shard).LastIndex - statusOf(slow, rig.Shard).LastIndex; lacks > 0 || !slow.Disk.DB.FlushesLag() {
+			t.Errorf("it lacks %d entries, and its flushes lag: %v", lacks, slow.Disk.DB.FlushesLag())
+		}
+	})
+}
+
 // Nothing would put it in doubt again, so its shard would be a copy short and be called whole.
 func TestReplicaThatHasCaughtUpIsNotPutOffAgain(t *testing.T) {
 	inWorld(t, three, func(t *testing.T, w *world) {

@@ -37,6 +37,13 @@ var _ = guard([]safeguard{
 		unseen: "it only costs time",
 	},
 	{
+		name: "catch-up: it does not wait for the flushes for good",
+		file: "internal/replication/fetch.go",
+		find: "&& s.now() < until &&", put: "&& (BROKEN || s.now() < until) &&",
+		test:   "TestCatchUpOutwaitsFlushesThatKeepLagging",
+		unseen: "it takes a disk that lags beside a drain, which few seeds have",
+	},
+	{
 		name: "catch-up: it waits for the checkpoint",
 		file: "internal/storage/disk/behind.go",
 		find: "|| nearBrake(s.log)", put: "|| !BROKEN && nearBrake(s.log)",
