@@ -238,6 +238,11 @@ func (f *guardedFile) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
+func (f *guardedFile) WriteAt(p []byte, offset int64) (int, error) {
+	f.change("write", func() error { _, err := f.File.WriteAt(p, offset); return err })
+	return len(p), nil
+}
+
 func (f *guardedFile) Sync() error {
 	f.change("sync", f.File.Sync)
 	return nil
