@@ -467,3 +467,17 @@ Where the runtime had guessed, it now records the missing fact, has the user sta
 - [640](640-settings-are-unconfirmed-after-a-recovery.md) 640. Settings are unconfirmed after a recovery.
 - [645](645-a-gate-for-runs-that-compute.md) A gate for runs that compute.
 - [650](650-the-first-fixes-of-version-14.md) The first fixes of version 14: what they broke, and what they cost.
+- [660](660-a-heap-of-steady-size.md) A heap of steady size.
+- [661](661-the-storm-among-300.md) The storm among 300 nodes.
+- [662](662-the-full-size-beside-the-last-release.md) The full size, beside the last release.
+- [670](670-waiting-for-memory.md) 670. A send's path: waiting for memory, and what is left.
+- [680](680-why-sends-waited-longer-than-reads.md) Why sends waited longer than reads.
+- [681](681-slow-commits-that-drew-sends-out.md) Slow commits that drew sends out.
+- [682](682-the-commits-hand-overs.md) The commit's hand-overs, and what a peer costs.
+- [690](690-rows-that-quote-their-entry.md) Rows that quote their entry.
+- [700](700-even-flushes-and-spills-from-the-log.md) Even flushes, and spills from the log.
+- [701](701-the-stores-processor-time.md) The store's processor time.
+- [710](710-what-a-snapshot-may-hold.md) 710. What a snapshot may hold.
+- [711](711-rebooted-disks-wait-for-their-archive.md) 711. Rebooted disks wait for their archive.
+- [715](715-the-work-of-a-redo.md) 715. The work of a redo.
+- [716](716-a-node-pins-its-data-files.md) 716. A node pins its data files.

@@ -48,6 +48,7 @@
 - [`long_text_is_repaired_before_it_is_cut`](bug-long-text-is-repaired-before-it-is-cut.md) A long text was repaired whole before it was cut.
 - [`longest_timeout_never_ends_a_call`](bug-longest-timeout-never-ends-a-call.md) With the longest time-out, a call never ended.
 - [`made_up_key_changes_a_calls_key`](bug-made-up-key-changes-a-calls-key.md) An equal call gets another key if an actor with a made-up key leads to it.
+- [`mailed_sum_of_beats_is_regrouped`](bug-mailed-sum-of-beats-is-regrouped.md) After a restore, mail for a sum of beats charged too little.
 - [`many_calls_cannot_be_cancelled`](bug-many-calls-cannot-be-cancelled.md) A turn that cancelled many calls was too large at every try.
 - [`many_kills_hold_a_sound_provider`](bug-many-kills-hold-a-sound-provider.md) Many kills in a row had a sound provider held.
 - [`many_slow_actors_hold_parked_retries`](bug-many-slow-actors-hold-parked-retries.md) Many slow actors kept other actors' messages parked.
@@ -65,6 +66,7 @@
 - [`parked_retries_stop_actor`](bug-parked-retries-stop-actor.md) Retries of parked messages stopped their actor.
 - [`parked_skip_drops_a_calls_sequel`](bug-parked-skip-drops-a-calls-sequel.md) `parked skip` dropped the sequel of a parked call.
 - [`parked_timers_come_back_in_any_order`](bug-parked-timers-come-back-in-any-order.md) After a fix was deployed, parked timers fired in any order.
+- [`promotion_that_releases_calls_settles`](bug-promotion-that-releases-calls-settles.md) `promote --release-calls` also settled the books.
 - [`read_ahead_fails_turn`](bug-read-ahead-fails-turn.md) Reading ahead failed a turn on a row that it never asked for.
 - [`refused_question_is_not_listed`](bug-refused-question-is-not-listed.md) A refused question was not listed.
 - [`release_beside_old_hosts_pays_twice`](bug-release-beside-old-hosts-pays-twice.md) A release in a half-upgraded cluster paid twice.

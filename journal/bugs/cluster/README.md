@@ -42,6 +42,7 @@
 - [`older_newcomer_takes_a_seat`](bug-older-newcomer-takes-a-seat.md) A node of an older release was admitted just after the version rose.
 - [`one_cut_link_stops_a_repair`](bug-one-cut-link-stops-a-repair.md) One cut link stopped a repair, or a drain.
 - [`parts_start_apart`](bug-parts-start-apart.md) On a busy machine the parts of a benchmark started apart.
+- [`quoted_segments_eat_the_ballast`](bug-quoted-segments-eat-the-ballast.md) With quotes, a start on a full disk used more room than it freed.
 - [`reboot_behind_a_cut_link_waits`](bug-reboot-behind-a-cut-link-waits.md) Reboots behind one cut link stopped the cluster.
 - [`recovery_counts_a_provisional_seat`](bug-recovery-counts-a-provisional-seat.md) A recovery waited for ever for a directory that had no lease.
 - [`recovery_forgets_pending_split`](bug-recovery-forgets-pending-split.md) After a recovery of the directory, half of a sound shard never answered.

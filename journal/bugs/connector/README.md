@@ -19,7 +19,9 @@
 - [`expired_offsets_hide_dropped_records`](bug-expired-offsets-hide-dropped-records.md) A source without an offset passed over dropped records in silence.
 - [`fence_makes_connectors_restart_each_other`](bug-fence-makes-connectors-restart-each-other.md) The fence made sound connectors restart each other.
 - [`foreign_key_stops_a_refill`](bug-foreign-key-stops-a-refill.md) A foreign key stopped a refill.
+- [`generated_columns_error_stops_a_sink`](bug-generated-columns-error-stops-a-sink.md) One state that a column or a check refused stopped a PostgreSQL sink.
 - [`grown_topic_keeps_erased_actors`](bug-grown-topic-keeps-erased-actors.md) A sink's topic that got more partitions kept erased actors.
+- [`late_reset_empties_a_webhook`](bug-late-reset-empties-a-webhook.md) A webhook's reset was carried out late, and deleted the whole copy.
 - [`letter_with_a_new_id_counts_twice_elsewhere`](bug-letter-with-a-new-id-counts-twice-elsewhere.md) A letter that was put back with a new id counted twice in another source.
 - [`lost_rows_in_a_cascade_cycle_stay`](bug-lost-rows-in-a-cascade-cycle-stay.md) Lost rows in a cycle of cascades stay.
 - [`many_erasures_stop_a_postgres_sink`](bug-many-erasures-stop-a-postgres-sink.md) Many erasures stopped a PostgreSQL sink.
@@ -46,6 +48,7 @@
 - [`replay_applies_a_refusal_that_was_sent_anew`](bug-replay-applies-a-refusal-that-was-sent-anew.md) A replay applied a refused record that its producer had written anew.
 - [`replay_drops_failures_that_a_replay_applied`](bug-replay-drops-failures-that-a-replay-applied.md) A replay dropped records that the last release had applied.
 - [`replay_drops_letters_put_back_before_the_upgrade`](bug-replay-drops-letters-put-back-before-the-upgrade.md) A replay applied none of the letters that were put back under 5002eb52.
+- [`replayed_retry_calls_under_another_key`](bug-replayed-retry-calls-under-another-key.md) A replayed retry makes its call under another key.
 - [`restore_loses_redone_records_for_good`](bug-restore-loses-redone-records-for-good.md) After a restore, records that a redo had applied were gone.
 - [`resume_after_a_new_cluster_skips_records`](bug-resume-after-a-new-cluster-skips-records.md) `resume` by a time skipped records if the source had fed a new cluster.
 - [`resume_loses_a_backfill`](bug-resume-loses-a-backfill.md) `resume` left out the records of a backfill.

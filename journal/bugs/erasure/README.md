@@ -9,9 +9,11 @@
 - [`cursor_outlives_its_key_prefixes`](bug-cursor-outlives-its-key-prefixes.md) A cursor outlives its key prefixes.
 - [`doubt_outlives_forgetid_waiver`](bug-doubt-outlives-forgetid-waiver.md) A repeat was applied again once a deploy had taken `ForgetID` off.
 - [`down_shard_stops_a_quiet_types_feed`](bug-down-shard-stops-a-quiet-types-feed.md) A shard that was down stopped a quiet type's feed on the others.
+- [`earlier_cut_serves_erased_actors`](bug-earlier-cut-serves-erased-actors.md) Two ways to an earlier cut did not ask about later erasures.
 - [`early_answer_hides_an_erasure`](bug-early-answer-hides-an-erasure.md) An early answer lost the word that its reply was erased.
 - [`erased_account_reuses_a_debits_key`](bug-erased-account-reuses-a-debits-key.md) An erased account's new debit left under an old one's key.
 - [`erasure_cascades_to_a_live_refused_row`](bug-erasure-cascades-to-a-live-refused-row.md) An erasure cascades to a live actor's refused row.
+- [`erasure_during_a_promotions_check_is_undone`](bug-erasure-during-a-promotions-check-is-undone.md) An erasure during a promotion's check was undone unasked.
 - [`erasure_from_a_producer_is_undone`](bug-erasure-from-a-producer-is-undone.md) A call's end undid an erasure.
 - [`erasures_fill_every_disk`](bug-erasures-fill-every-disk.md) Erasures filled every disk, and no node could start again.
 - [`expired_history_gives_no_room_back`](bug-expired-history-gives-no-room-back.md) History expired, and its room did not come back.

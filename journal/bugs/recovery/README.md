@@ -9,9 +9,12 @@
 - [`archive_restart_shortens_its_keep`](bug-archive-restart-shortens-its-keep.md) A restarted archive forgot its keep.
 - [`archive_start_revives_the_old_primary`](bug-archive-start-revives-the-old-primary.md) `archive start` made the old primary a second one.
 - [`aws_ca_bundle_is_ignored`](bug-aws-ca-bundle-is-ignored.md) `AWS_CA_BUNDLE` was ignored.
+- [`backup_beside_busy_actors_fills_the_disks`](bug-backup-beside-busy-actors-fills-the-disks.md) A slow backup filled disks that were a third full.
+- [`backup_confirms_its_settings`](bug-backup-confirms-its-settings.md) A backup confirmed the settings of a recovered cluster.
 - [`backup_copies_a_stranger`](bug-backup-copies-a-stranger.md) A backup copied another cluster, and reported success.
 - [`backup_fails_when_its_role_is_renewed`](bug-backup-fails-when-its-role-is-renewed.md) A backup failed when its role's key ended.
 - [`backup_fails_without_the_right_to_list`](bug-backup-fails-without-the-right-to-list.md) Backup fails without the right to list.
+- [`backup_pins_the_logs_of_an_absent_node`](bug-backup-pins-the-logs-of-an-absent-node.md) During a backup, the logs for an absent node did not give way.
 - [`backup_takes_a_cut_off_nodes_schemas`](bug-backup-takes-a-cut-off-nodes-schemas.md) A backup took its record of schemas from a node that was cut off.
 - [`backup_trusts_a_cut_off_nodes_routes`](bug-backup-trusts-a-cut-off-nodes-routes.md) A backup kept asking a cut-off node for the routes.
 - [`backups_at_once_fail_each_other`](bug-backups-at-once-fail-each-other.md) Of two backups that began together, the slower failed.
@@ -30,6 +33,7 @@
 - [`disk_that_a_vouch_gave_up_is_superseded`](bug-disk-that-a-vouch-gave-up-is-superseded.md) A disk with the only copy of what a vouch had given up was marked for deletion.
 - [`done_order_exits_as_refused`](bug-done-order-exits-as-refused.md) An order that had been carried out was reported as refused.
 - [`down_shard_stops_a_whole_copy`](bug-down-shard-stops-a-whole-copy.md) A shard that goes down stops a whole copy of the feed.
+- [`dropped_standby_brings_its_lease_back`](bug-dropped-standby-brings-its-lease-back.md) A standby that had been given up brought the lease back.
 - [`dropped_voter_cannot_be_recovered`](bug-dropped-voter-cannot-be-recovered.md) The loss of one disk of three ended a shard, and `recover` saw nothing.
 - [`emptied_place_revives_the_old_primary`](bug-emptied-place-revives-the-old-primary.md) The old primary served once its records were deleted.
 - [`empty_node_sticks_to_the_old_cluster`](bug-empty-node-sticks-to-the-old-cluster.md) After a restore, a new node waits for the old cluster.
@@ -51,18 +55,22 @@
 - [`never_restored_is_confirmed_too_soon`](bug-never-restored-is-confirmed-too-soon.md) `disks-never-restored` was confirmed before running nodes had saved it.
 - [`new_command_cannot_go_back`](bug-new-command-cannot-go-back.md) The new command could not restore into the first release's nodes.
 - [`new_message_name_loses_records_at_restore`](bug-new-message-name-loses-records-at-restore.md) A new kind of record kept a source from going back to a backup.
+- [`new_redo_erases_on_old_nodes`](bug-new-redo-erases-on-old-nodes.md) During an upgrade, `redo` erased without `--anyway`.
 - [`old_command_backs_up_and_pays_twice`](bug-old-command-backs-up-and-pays-twice.md) An earlier release's command took a backup, and after its restore every customer paid twice.
 - [`old_command_restores_and_pays_twice`](bug-old-command-restores-and-pays-twice.md) An earlier release's command restored a backup, and every customer paid twice.
 - [`old_commands_backup_drops_the_schemas`](bug-old-commands-backup-drops-the-schemas.md) Old commands backup drops the schemas.
 - [`old_copy_and_old_peer`](bug-old-copy-and-old-peer.md) On three nodes, an old copy passed on the word of a peer that had gone back too.
 - [`old_copy_outvotes_running_peer`](bug-old-copy-outvotes-running-peer.md) With `disks-never-restored`, an old copy outvoted a running peer that knew better.
 - [`old_disks_ignore_their_archive`](bug-old-disks-ignore-their-archive.md) Old disks served, though their archive showed later turns.
+- [`old_disks_serve_without_their_archive`](bug-old-disks-serve-without-their-archive.md) Old disks served for as long as they could not read their archive.
+- [`old_disks_that_write_one_record_serve_on`](bug-old-disks-that-write-one-record-serve-on.md) Old disks that wrote one record passed for the original.
 - [`old_keeper_lets_sends_pass_lost_ones`](bug-old-keeper-lets-sends-pass-lost-ones.md) After a forced recovery, a node of the last release let sends pass lost ones.
 - [`old_node_confirms_what_is_not_so`](bug-old-node-confirms-what-is-not-so.md) The command took an old node's word for `set` and `vouch --all`.
 - [`older_command_drops_the_dates_of_holds`](bug-older-command-drops-the-dates-of-holds.md) An older command dropped the dates of holds from a backup or a restore.
 - [`one_down_shard_costs_a_promotion_every_turn`](bug-one-down-shard-costs-a-promotion-every-turn.md) One shard that was down cost a promotion every shard's turns.
 - [`one_node_without_bucket_stops_a_promotion`](bug-one-node-without-bucket-stops-a-promotion.md) One node without the bucket stopped a promotion.
 - [`one_node_without_bucket_stops_all_cuts`](bug-one-node-without-bucket-stops-all-cuts.md) One node without the bucket stopped all cuts.
+- [`one_restart_lets_a_copy_stop_production`](bug-one-restart-lets-a-copy-stop-production.md) One node's restart let a copy stop production.
 - [`plan_counts_on_unread_damage`](bug-plan-counts-on-unread-damage.md) A recovery counted on a survivor whose damage nothing had read.
 - [`prefix_with_a_slash_hides_the_archive`](bug-prefix-with-a-slash-hides-the-archive.md) A prefix that begins with a slash hid the archive.
 - [`promote_again_ignores_its_flags`](bug-promote-again-ignores-its-flags.md) A repeated `promote` ignored its flags.
@@ -75,6 +83,7 @@
 - [`quiet_watch_ends_after_a_restore`](bug-quiet-watch-ends-after-a-restore.md) A quiet actor's watch ended in a cluster that had once been restored.
 - [`rare_cuts_let_promote_seal_a_live_primary`](bug-rare-cuts-let-promote-seal-a-live-primary.md) With rare cuts, a promotion sealed off a sound primary.
 - [`rebuild_is_begun_again_for_ever`](bug-rebuild-is-begun-again-for-ever.md) A rebuild that had room enough was begun again for ever.
+- [`rebuilt_old_disks_escape_the_witness`](bug-rebuilt-old-disks-escape-the-witness.md) Old disks whose replicas have been rebuilt never stop.
 - [`recover_fails_just_after_a_vouch`](bug-recover-fails-just-after-a-vouch.md) `recover --confirm` failed just after a vouch.
 - [`recover_gives_up_what_the_archive_has`](bug-recover-gives-up-what-the-archive-has.md) `recover` gave up turns that the archive had.
 - [`recover_waits_for_an_unnamed_vouch`](bug-recover-waits-for-an-unnamed-vouch.md) `recover` waited for a vouch that it did not name.
@@ -84,11 +93,15 @@
 - [`recovery_drops_a_hold_and_a_retention`](bug-recovery-drops-a-hold-and-a-retention.md) A recovery took back a service's hold and a longer retention, in silence.
 - [`recovery_during_a_restore`](bug-recovery-during-a-restore.md) A restore said "Restored" although a recovery had dropped its rows.
 - [`recovery_ends_the_archive_in_silence`](bug-recovery-ends-the-archive-in-silence.md) A recovery ended the archive, in silence.
+- [`recovery_forgets_a_moved_archives_lease`](bug-recovery-forgets-a-moved-archives-lease.md) A recovered primary took its lease from an archive that it had left.
+- [`recovery_forgets_the_lease`](bug-recovery-forgets-the-lease.md) A recovered primary kept no lease.
 - [`recovery_keeps_a_copy`](bug-recovery-keeps-a-copy.md) A forced recovery restarted shards from a copy that had run elsewhere.
 - [`recovery_keeps_a_half_loaded_shard`](bug-recovery-keeps-a-half-loaded-shard.md) A recovery kept a half-loaded shard.
 - [`recovery_keeps_uncommitted_turns`](bug-recovery-keeps-uncommitted-turns.md) A recovery kept turns that were never committed, and did not say so.
 - [`recovery_prefers_a_copy`](bug-recovery-prefers-a-copy.md) A forced recovery still prefers a copy that is not known for one.
 - [`redelivered_mail_pays_twice_after_recovery`](bug-redelivered-mail-pays-twice-after-recovery.md) After a forced recovery, mail that was delivered again made its calls under new keys.
+- [`redo_erases_by_mail_or_timer`](bug-redo-erases-by-mail-or-timer.md) A redo destroyed later turns by a timer or by mail.
+- [`redo_repeats_a_letter_put_back_before_the_upgrade`](bug-redo-repeats-a-letter-put-back-before-the-upgrade.md) `redo` repeated a dead letter that was put back before the upgrade.
 - [`redo_revives_what_send_all_would_not`](bug-redo-revives-what-send-all-would-not.md) A redo brought closed accounts back.
 - [`redone_erasure_destroys_later_messages`](bug-redone-erasure-destroys-later-messages.md) A redo that erased its actor destroyed the later turns.
 - [`refused_small_copy_stops_a_shard`](bug-refused-small-copy-stops-a-shard.md) A refused small copy stopped a shard.
@@ -121,6 +134,7 @@
 - [`seal_lands_beside_a_lost_mount`](bug-seal-lands-beside-a-lost-mount.md) A promotion wrote its seal beneath a lost mount.
 - [`second_bad_block_empties_actors`](bug-second-bad-block-empties-actors.md) A recovery lost more than its plan said.
 - [`second_node_dies_as_it_joins`](bug-second-node-dies-as-it-joins.md) A cluster of one stops if its second node dies as it joins.
+- [`second_redo_erases_later_turns`](bug-second-redo-erases-later-turns.md) The redo of a redo's mail erased later turns.
 - [`second_vouch_is_convicted`](bug-second-vouch-is-convicted.md) A returning node convicts disks that were vouched for a second time.
 - [`slow_backup_overwrites_a_newer_one`](bug-slow-backup-overwrites-a-newer-one.md) A slow backup replaced a newer one in the same place.
 - [`sound_recovery_demands_overwrite`](bug-sound-recovery-demands-overwrite.md) A sound recovery demands `--overwrite`.

@@ -21,6 +21,7 @@
 - [`disk_without_a_size_is_never_merged`](bug-disk-without-a-size-is-never-merged.md) A file system that reports no size was never merged.
 - [`doctor_test_wants_one_winner`](bug-doctor-test-wants-one-winner.md) The test of the failover log wanted one winner of the elections.
 - [`drain_believes_an_empty_node`](bug-drain-believes-an-empty-node.md) A drain believed a node with an empty disk.
+- [`drain_onto_a_lagging_disk`](bug-drain-onto-a-lagging-disk.md) A drain onto a disk that lags did not end.
 - [`drained_node_never_says_one_replica`](bug-drained-node-never-says-one-replica.md) The steps for an upgrade with one replica had a wait that never ended.
 - [`empty_disk_behind_a_cut_is_never_admitted`](bug-empty-disk-behind-a-cut-is-never-admitted.md) A node that is cut from the directory's leader is not admitted.
 - [`empty_disk_ousts_a_running_node_by_host_name`](bug-empty-disk-ousts-a-running-node-by-host-name.md) An empty disk ousted a running node by its host name.
@@ -59,6 +60,7 @@
 - [`large_packets_stall_shard`](bug-large-packets-stall-shard.md) A leader whose large packets were lost stopped its shard.
 - [`large_shard_is_never_rebuilt_on_a_slow_disk`](bug-large-shard-is-never-rebuilt-on-a-slow-disk.md) A large shard was never rebuilt on a slow disk.
 - [`large_state_never_crosses_a_narrow_link`](bug-large-state-never-crosses-a-narrow-link.md) A replica with a large state was never rebuilt over a narrow link.
+- [`large_state_outgrows_the_ballast`](bug-large-state-outgrows-the-ballast.md) A node with large states does not start on a full disk, though it has its ballast.
 - [`large_write_waits_behind_small_ones`](bug-large-write-waits-behind-small-ones.md) A large write waits for as long as small ones keep compaction behind.
 - [`last_byte_keeps_a_node_down`](bug-last-byte-keeps-a-node-down.md) A node whose disk is full to the last byte may not start.
 - [`last_sync_is_told_to_nobody`](bug-last-sync-is-told-to-nobody.md) A leader's last write could be lost unseen.

@@ -14,6 +14,7 @@
 - [`doctor_hides_a_second_plan`](bug-doctor-hides-a-second-plan.md) `doctor` did not say that a shard waited for a second plan.
 - [`doctor_misses_a_hot_actor`](bug-doctor-misses-a-hot-actor.md) Doctor misses a hot actor.
 - [`dry_run_stops_at_half_an_emoji`](bug-dry-run-stops-at-half-an-emoji.md) A dry run ended at half an emoji.
+- [`earlier_inspect_panics_on_quotes`](bug-earlier-inspect-panics-on-quotes.md) `disk inspect` did not check a folder's format.
 - [`empty_csv_cell_gets_a_workers_default`](bug-empty-csv-cell-gets-a-workers-default.md) An empty cell was imported as a worker's default.
 - [`empty_id_flag_sends_twice`](bug-empty-id-flag-sends-twice.md) `--id ""` drew a random id.
 - [`flags_in_map_order_strand_their_actor`](bug-flags-in-map-order-strand-their-actor.md) A set that was written in a map's order could not be read again.

@@ -36,6 +36,7 @@
 - [`end_deletes_unreadable_items`](bug-end-deletes-unreadable-items.md) `End` deleted items whose shape hid what was new in them.
 - [`end_overruns_after_a_number_is_widened`](bug-end-overruns-after-a-number-is-widened.md) `End` overran after a number had been widened.
 - [`end_refuses_readable_items`](bug-end-refuses-readable-items.md) `End` refused a large collection whose items could all be read.
+- [`enum_values_escape_the_load_check`](bug-enum-values-escape-the-load-check.md) With `use_enum_values`, an enum's `_missing_` overwrote a stored name.
 - [`fee_never_charged`](bug-fee-never-charged.md) After one huge fee, an account's later fees were never charged.
 - [`field_hidden_from_json_is_lost`](bug-field-hidden-from-json-is-lost.md) A field that was hidden from JSON was not stored.
 - [`first_reply_is_read_by_a_later_numbering`](bug-first-reply-is-read-by-a-later-numbering.md) A first reply is read by a later numbering.
@@ -88,6 +89,7 @@
 - [`omitted_zero_counts_as_given`](bug-omitted-zero-counts-as-given.md) An omitted 0 of version 11 counts as given.
 - [`openapi_misdescribes_fields`](bug-openapi-misdescribes-fields.md) /openapi.json described some fields wrongly.
 - [`openapi_of_linked_types`](bug-openapi-of-linked-types.md) One request for /openapi.json could take all memory.
+- [`other_fields_enum_stops_an_actor`](bug-other-fields-enum-stops-an-actor.md) Another field's enum stopped an actor.
 - [`overrun_job_is_written_twice`](bug-overrun-job-is-written-twice.md) Two goroutines wrote whether an overrun job was slow.
 - [`parked_answer_loses_to_timeout`](bug-parked-answer-loses-to-timeout.md) An answer that came in time lost to its time-out.
 - [`probes_repeat_a_slow_number`](bug-probes-repeat-a-slow-number.md) The checks of a body read a slow number thousands of times.
@@ -112,6 +114,7 @@
 - [`schema_check_skips_sealed_values`](bug-schema-check-skips-sealed-values.md) The check of a rollback called safe what it had not read.
 - [`serializer_hides_a_set_from_the_gate`](bug-serializer-hides-a-set-from-the-gate.md) A serializer hid a set from the gate.
 - [`settings_are_misread`](bug-settings-are-misread.md) Settings as people type them were taken for something else.
+- [`shortened_list_escapes_the_load_check`](bug-shortened-list-escapes-the-load-check.md) The check of a load skipped a list that a validator had shortened.
 - [`sink_keeps_the_form_of_a_migrate_taken_back`](bug-sink-keeps-the-form-of-a-migrate-taken-back.md) A sink keeps the form of a `Migrate` that was taken back.
 - [`slow_views_outgrow_memory`](bug-slow-views-outgrow-memory.md) Slow reads of binary states can all overdraw the workspace at once.
 - [`sql_null_hides_a_sealed_types_fields`](bug-sql-null-hides-a-sealed-types-fields.md) A sql.Null hid a new field of a sealed type.
@@ -120,6 +123,7 @@
 - [`sweep_lists_only_some_old_values`](bug-sweep-lists-only-some-old-values.md) The sweep listed only some of the old values that it left.
 - [`time_out_stalls_sound_shard`](bug-time-out-stalls-sound-shard.md) One caller's time-out stalled a sound shard for up to two seconds.
 - [`tiny_floats_switch_to_a_decoder_that_differs`](bug-tiny-floats-switch-to-a-decoder-that-differs.md) Many tiny floats switched to a decoder that differs.
+- [`trimmed_list_is_read_without_its_serializer`](bug-trimmed-list-is-read-without-its-serializer.md) A trimmed list was checked without its serializer.
 - [`typed_feed_zeroes_a_renamed_field`](bug-typed-feed-zeroes-a-renamed-field.md) A typed feed gave zeros for a renamed field.
 - [`typed_read_zeroes_a_hidden_field`](bug-typed-read-zeroes-a-hidden-field.md) A Go client read 0 for a field that JSON passes over.
 - [`typed_read_zeroes_binary_state`](bug-typed-read-zeroes-binary-state.md) A typed read gave a binary state as zero.
@@ -135,6 +139,7 @@
 - [`upgrade_stops_an_actor_by_a_map_key`](bug-upgrade-stops-an-actor-by-a-map-key.md) A map's key stopped its actor from saving.
 - [`upgrade_strands_a_set_with_repeats`](bug-upgrade-strands-a-set-with-repeats.md) The upgrade stranded a set that was stored with repeats.
 - [`urgent_job_makes_a_queue_overrun`](bug-urgent-job-makes-a-queue-overrun.md) One job at the front made a queue's turns overrun again.
+- [`validators_rename_is_taken_for_a_loss`](bug-validators-rename-is-taken-for-a-loss.md) A validator's rename of an enum's member was taken for a loss.
 - [`value_from_before_a_fold_is_refused`](bug-value-from-before-a-fold-is-refused.md) After the upgrade, a value from before a folded field is refused.
 - [`vast_number_inside_a_text`](bug-vast-number-inside-a-text.md) A number inside a text ended every node, and a checksum was refused as one.
 - [`whole_number_with_point_counts_twice`](bug-whole-number-with-point-counts-twice.md) An id that was saved again as 7.0 counted twice.
