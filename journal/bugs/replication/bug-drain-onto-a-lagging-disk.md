@@ -13,6 +13,6 @@
 
 **The fix.** A fetch gives way for 2 s at most.
 
-**Test.** `TestCatchUpOutwaitsFlushesThatKeepLagging`.
+**Test.** `TestCatchUpOutwaitsFlushesThatKeepLagging`. With the fix the 8 seeds pass, and so does 9000011 on 7d8cb051.
 
 **Cost.** A node whose flushes lag for over 2 s without a break takes a fetch for each of its places in that time, so its writes may wait for the store sooner. That was not measured on real machines.
