@@ -147,14 +147,15 @@ func (c *checkpointer) step() error {
 func (c *checkpointer) checkpoint() (wal.Position, error) {
 	c.busy <- struct{}{}
 	defer func() { <-c.busy }()
-	if err := c.store.log.SyncAll(); err != nil {
+	cut, err := c.store.log.Cut()
+	if err != nil {
 		return wal.Position{}, err
 	}
-	c.advance(c.store.log.Durable())
+	c.advance(cut) // and no later, where a record may quote an entry before it
 	if err := c.store.flusher.flush(); err != nil {
 		return wal.Position{}, err
 	}
-	err := c.release()
+	err = c.release()
 	return c.start.from, err
 }
 

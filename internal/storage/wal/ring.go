@@ -55,6 +55,19 @@ func (s *segment) write(frame []byte) error {
 	return s.file.SyncData()
 }
 
+// lengthen makes the file of a segment that ends as long as it would be without references. It does not fsync.
+func (s *segment) lengthen(written, saved int64) error {
+	piece := spareZeros.Get().(*[zerosPiece]byte)
+	defer spareZeros.Put(piece)
+	for at, end := max(s.size+s.spare, written), written+saved; at < end; at += zerosPiece {
+		clear(piece[:]) // a file may change what it is given to write
+		if _, err := s.file.WriteAt(piece[:min(end-at, zerosPiece)], at); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // ring owns the log's files, and gets each segment ready while the one before it is in use.
 // A commit never waits for that: until the next segment is ready, the present one grows.
 type ring struct {
@@ -88,12 +101,14 @@ func openRing(f Folder, o Options, after uint64) (*ring, *segment, error) {
 		r.ended, after = append(r.ended, segment{number: n, size: info.Size()}), max(after, n)
 	}
 	r.inUse = min(firstSegment, o.SegmentBytes)
-	first, err := r.prepare(after+1, r.inUse)
+	first, err := r.prepare(after+1, r.inUse, r.inUse)
 	return r, first, err
 }
 
-// successor is told how far the present segment is filled. If that should end there, it returns the next.
-func (r *ring) successor(present *segment, filled int64) (*segment, error) {
+// successor is told how far the present segment is written, and how much references have saved in it.
+// If it should end there, it returns the next.
+func (r *ring) successor(present *segment, written, saved int64) (*segment, error) {
+	filled := written + saved // see [Reference]
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	hurry := present.number < r.renewAt
@@ -105,7 +120,7 @@ func (r *ring) successor(present *segment, filled int64) (*segment, error) {
 		r.prepared, r.inUse = prepared, r.inUse+size
 		go func() {
 			defer close(prepared)
-			next, err := r.prepare(number, size)
+			next, err := r.prepare(number, size, expectedUse(size, written, saved))
 			r.mu.Lock()
 			defer r.mu.Unlock()
 			r.next, r.err = next, err
@@ -119,6 +134,11 @@ func (r *ring) successor(present *segment, filled int64) (*segment, error) {
 	r.ended = append(r.ended, segment{number: present.number, size: max(present.size+present.spare, filled)})
 	r.next, r.prepared, r.inUse = nil, nil, next.size+next.spare
 	return next, nil
+}
+
+// expectedUse is how much of a segment its frames will take, if references go on saving as they have.
+func expectedUse(size, written, saved int64) int64 {
+	return size - int64(float64(size)*float64(saved)/float64(written+saved)*7/8)
 }
 
 // awaitNext returns once no segment is being prepared.
@@ -139,7 +159,7 @@ func (r *ring) renew(at uint64) {
 
 // prepare returns a segment whose name and blocks are durable. So a segment that the last
 // frame of another points to is never missing, unless it was lost.
-func (r *ring) prepare(number uint64, size int64) (*segment, error) {
+func (r *ring) prepare(number uint64, size, use int64) (*segment, error) {
 	path := r.path(number)
 	var err error
 	var spare int64
@@ -147,7 +167,7 @@ func (r *ring) prepare(number uint64, size int64) (*segment, error) {
 		spare = old.size % size // a file that large frames have bloated is used for as much as it counts
 		size, err = old.size-spare, r.FS.Rename(r.path(old.number), path)
 	} else {
-		err = r.createZeroed(path, size)
+		err = r.createZeroed(path, size, use)
 	}
 	if err != nil {
 		return nil, err
@@ -164,7 +184,9 @@ func (r *ring) prepare(number uint64, size int64) (*segment, error) {
 
 var spareZeros = sync.Pool{New: func() any { return new([zerosPiece]byte) }}
 
-func (r *ring) createZeroed(path string, size int64) error {
+// createZeroed makes a file of that size, with zeros written to the part that will be used. The rest only has its
+// blocks set aside. If a frame does come there, its fsync is slower, as for a file that grows.
+func (r *ring) createZeroed(path string, size, use int64) error {
 	file, err := r.FS.Create(path, files.Log)
 	if err != nil {
 		return err
@@ -172,10 +194,16 @@ func (r *ring) createZeroed(path string, size int64) error {
 	piece := spareZeros.Get().(*[zerosPiece]byte)
 	defer spareZeros.Put(piece)
 	zeros := piece[:min(size, zerosPiece)]
-	for written := int64(0); written < size && err == nil; {
+	if use+2*zerosPiece > size || file.Preallocate(0, size) != nil {
+		use = size
+	} else {
+		clear(zeros)
+		_, err = file.WriteAt(zeros[:sector], size-sector) // blocks alone give it no size
+	}
+	for written := int64(0); written < use && err == nil; {
 		clear(zeros) // a file may change what it is given to write
 		_, err = file.Write(zeros)
-		if written += int64(len(zeros)); err == nil && (written%zerosSynced == 0 || written >= size) {
+		if written += int64(len(zeros)); err == nil && (written%zerosSynced == 0 || written >= use) {
 			err = file.Sync()
 		}
 	}
