@@ -163,7 +163,7 @@ var _ = guard([]safeguard{
 	{
 		name: "checkpoint: recycling waits for the flush",
 		file: "internal/storage/disk",
-		find: "get(s.tree, replayKey,", put: "get(map[bool]getter{false: s.tree, true: s}[BROKEN], replayKey,",
+		find: "close(*c.released.Swap(", put: "if BROKEN { s.log.Release(c.start.from.Segment) }; close(*c.released.Swap(",
 		test: "TestPowerCutAtEveryStepLeavesTheStoreAsItOnceWas", seed: 1,
 	},
 	{
