@@ -27,7 +27,7 @@ var _ = guard([]safeguard{
 		name: "quotes: a segment counts what they save",
 		file: "internal/storage/wal",
 		find: "filled := written + saved", put: "if BROKEN { saved = 0 }\nfilled := written + saved",
-		pkg: "internal/storage/disk", test: "TestFullDiskStartsOnALogWithQuotes",
+		test:   "TestSegmentEndsWhereItWouldWithoutReferences",
 		unseen: "it starts no disk that is full to the last byte",
 	},
 	{

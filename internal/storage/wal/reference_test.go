@@ -99,3 +99,19 @@ func TestEndedSegmentIsAsLongAsWithoutReferences(t *testing.T) {
 		must(t, l.Close())
 	})
 }
+
+// A start replays what the references stand for, so that is what must end a segment.
+func TestSegmentEndsWhereItWouldWithoutReferences(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := open(t, vfs.NewCrashableMem())
+		for range 10 {
+			l.AppendReferring(Reference{To: l.Durable(), Saves: 1 << 20}, 1, func(to []byte) { to[0] = 1 })
+			must(t, l.SyncAll())
+			synctest.Wait()
+		}
+		if got := l.Durable().Segment; got < 4 {
+			t.Errorf("ten records that stand for 1 MiB each reach only segment %d", got)
+		}
+		must(t, l.Close())
+	})
+}
