@@ -80,7 +80,7 @@ We infer that ordered sends queue behind those commits, as in [681](681-slow-com
 
 ## On one machine
 
-A quiet machine of 32 cores ran 0c2b6e74 and 768258b9 in turn, three times. **Its host took a fifth of its time in the first round,** which is the first figure of each cell. No answer was wrong.
+A quiet machine of 32 cores ran 0c2b6e74 and 768258b9 in turn, three times. **Its host took up to a quarter of its time in the first round,** which is the first figure of each cell. No answer was wrong.
 
 | | Old | New |
 | --- | --- | --- |
