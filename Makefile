@@ -19,7 +19,7 @@ seeds: ## Run the tests on fresh seeds: make seeds COUNT=20 PACKAGES=./internal/
 
 # A few tests are about sheer volume, and would take the race detector many minutes each.
 BULKY = TestNeededCopiesSpare|TestAMultitudeOfFailingTimers|TestBugBacklogsUseUpTheirMemory|TestMailThatMultiplies|TestLargeActorsTakeTurns|TestABacklogLargerThanMemory|TestLatenessOnEveryLink|TestBugLargeSlowActors|TestBugRunawayMailFillsDisks|TestManyLargeActorsPass|TestBugSnapshotFillsADisk|TestBugLogForADeadNodeFillsTheDisks|TestBugRebuildWaitsAtAFullDisk|TestLostAndKeptTurnsInEveryOrder
-# This one counts allocations, and under the race detector each sync.Pool drops a quarter of what it is given.
+# This one counts allocations, and in a race build Pebble allocates much more for a read that reaches a table.
 COUNTING = TestErasureReadsOnlyTheTimersThatItDrops
 CORE = ./client $(addprefix ./internal/,admission cluster/directory cluster/membership cluster/witness gateway gateway/express gateway/router host journal node worker replication storage/disk storage/wal transport)
 race: ## Run the tests of the core under the race detector, which needs a C compiler

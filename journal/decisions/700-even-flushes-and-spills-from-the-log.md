@@ -58,3 +58,8 @@ Where the log ends a window, that has about a quarter fewer events, so a row is 
 
 The log itself. During the catch-up it alone takes 350 to 490 MB a second, and in the bad spells the device gave 425 to 610 in all. Nothing slows a catch-up for a slow device until flushes lag.
 And at 100,000 the survivors are 70 to 75% busy with no flush at all, so 120,000 needs cheaper events: see [701](701-the-stores-processor-time.md).
+
+## What it did to two checks
+
+- A segment is now kept by two guards, and the new one hid the sabotage of the old. A review found the moment in which only the old one holds: a window ends between `pass` and the row of the replay's start. `TestSegmentIsKeptUntilTheStartOfReplayIsFlushed` plays it.
+- `TestErasureReadsOnlyTheTimersThatItDrops` began to fail under the race detector. We first blamed pools, which drop objects there. A review's profile showed equal reads, of which more reach a table, where Pebble's race build allocates much more. It now runs only without the detector.

@@ -167,6 +167,12 @@ var _ = guard([]safeguard{
 		test: "TestPowerCutAtEveryStepLeavesTheStoreAsItOnceWas", seed: 1,
 	},
 	{
+		name: "checkpoint: only a flushed start of replay frees segments",
+		file: "internal/storage/disk",
+		find: "get(s.tree, replayKey,", put: "get(map[bool]getter{false: s.tree, true: s}[BROKEN], replayKey,",
+		test: "TestSegmentIsKeptUntilTheStartOfReplayIsFlushed", unseen: "the moment is too brief",
+	},
+	{
 		name: "checkpoint: entries wait for a log that is too long",
 		file: "internal/storage/disk",
 		find: "if c.length() < brakeSegments {", put: "if BROKEN || c.length() < brakeSegments {",

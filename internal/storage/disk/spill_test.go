@@ -124,3 +124,33 @@ func TestSegmentIsKeptUntilItsEntriesAreReadFromTheTree(t *testing.T) {
 		})
 	})
 }
+
+// A window may end after the entries were passed, and before the row that moves the start of replay.
+func TestSegmentIsKeptUntilTheStartOfReplayIsFlushed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		files, cut := vfs.NewMem(), vfs.NewMem()
+		d := mustOpen(t, files)
+		defer d.Close()
+		writeEntries(t, d, func(b *Batch) { b.SetEntry(1, 1, stampedEntry(1, 1, 0)) })
+		d.flusher.alone(func() error {
+			must(t, d.DB.log.Renew()) // so its file is deleted as it is released
+			synctest.Wait()
+			to := wal.Position{Segment: d.DB.log.Durable().Segment}
+			d.DB.entries.pass(to)
+			window, entries := d.DB.freeze()
+			must(t, d.flusher.absorb(window, entries, nil, d.DB.log.SyncAll))
+			d.flusher.retire(window, entries)
+			d.checkpoints.advance(to)
+			must(t, d.checkpoints.release())
+			synctest.Wait()
+			_, err := vfs.Clone(files, cut, "/", "/") // as a kill leaves them
+			must(t, err)
+			return nil
+		})
+		after := mustOpen(t, cut)
+		defer after.Close()
+		if got := stateOf(t, after.DB); got[entryName(1, 1)] != 1 {
+			t.Errorf("after a crash the store holds %v", got)
+		}
+	})
+}
