@@ -383,9 +383,9 @@ func TestAFatalStateKillsNoMoreForEachWayToReachIt(t *testing.T) {
 }
 
 // Under load, hundreds of calls are in a worker when one crashes it.
-// An actor that has been fatal before has a worker apart.
+// An actor that has been fatal before has a worker apart. Of the others, not each meets the crowd in its worker.
 func TestACrowdInAWorkerIsNotRepeatedOneByOne(t *testing.T) {
-	for _, key := range []string{"a", "b"} {
+	for _, key := range []string{"a", "b", "c", "d", "e", "f"} {
 		t.Run(key, func(t *testing.T) { crashInACrowd(t, key) })
 	}
 }

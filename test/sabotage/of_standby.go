@@ -37,7 +37,7 @@ var _ = guard([]safeguard{
 		name: "standby: a primary keeps the archive that would be sealed",
 		file: "internal/archive/shipping/sentry.go",
 		find: "case settings.Followed && !asked.NoStandby:",
-		put:  "case !BROKEN && settings.Followed && !asked.NoStandby:",
+		put:  "case BROKEN: return nil; case settings.Followed && !asked.NoStandby:",
 		pkg:  "test/archive", test: "TestAPrimaryKeepsTheArchiveThatItsStandbyWouldSeal",
 		unseen: noStandby,
 	},
